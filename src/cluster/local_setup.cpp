@@ -27,10 +27,6 @@ void RequireUsable(store::ObjectStore& store) {
   }
 }
 
-bool SameKeys(const store::Credentials& a, const store::Credentials& b) {
-  return a.access_key == b.access_key && a.secret_key == b.secret_key && a.session_token == b.session_token;
-}
-
 }  // namespace
 
 LocalSetup::LocalSetup(Site site, const UpRequest& request)
@@ -67,7 +63,7 @@ void LocalSetup::ChooseStore(const UpRequest& request) {
   const fs::path saved_keys = saved_ ? SecretFiles(site_).store_keys : fs::path();
   const std::optional<store::Credentials> given = StoreKeysFromEnvironment();
   options.credentials = given ? *given : ReadStoreKeys(saved_keys);
-  if (given && (!saved_ || !SameKeys(*given, ReadStoreKeys(saved_keys)))) new_keys_ = given;
+  if (given && (!saved_ || !AgreesWithEnvironment(saved_keys))) new_keys_ = given;
   // Nodes would wait for an unusable store for ever.
   options.give_up_after = kStoreCheckLimit;
   RequireUsable(*store::OpenS3(options));

@@ -102,12 +102,16 @@ std::optional<store::Credentials> KeysFrom(const Variables& variable, bool were_
   return keys.access_key.empty() || keys.secret_key.empty() ? std::nullopt : std::optional(keys);
 }
 
-store::Credentials ReadKeys(const fs::path& file, bool were_refused) {
+std::map<std::string, std::string> VariablesIn(std::string_view content) {
   std::map<std::string, std::string> lines;
-  const std::string content = file.empty() ? "" : ReadPrivateFile(file);
   for (const std::string_view line : absl::StrSplit(content, '\n')) {
     lines.insert(absl::StrSplit(absl::StripAsciiWhitespace(line), absl::MaxSplits('=', 1)));
   }
+  return lines;
+}
+
+store::Credentials ReadKeys(const fs::path& file, bool were_refused) {
+  auto lines = VariablesIn(file.empty() ? "" : ReadPrivateFile(file));
   const auto variable = [&](const char* name) { return file.empty() ? FromEnvironment(name) : lines[name]; };
   if (const std::optional<store::Credentials> keys = KeysFrom(variable, were_refused)) return *keys;
   throw Error(sqlstate::kInvalidParameter, "the object store's keys are missing: set {} and {} in {}", kAccessKey,
@@ -184,6 +188,14 @@ std::optional<store::Credentials> StoreKeysFromEnvironment() {
 }
 
 store::Credentials ReadStoreKeys(const fs::path& file) { return ReadKeys(file, /*were_refused=*/false); }
+
+bool AgreesWithEnvironment(const fs::path& file) {
+  auto lines = VariablesIn(fs::exists(file) ? ReadFile(file) : "");
+  const auto agrees = [&](const char* name) { return lines[name] == FromEnvironment(name); };
+  return FromEnvironment(kRole).empty()
+             ? std::ranges::all_of(std::array{kRole, kAccessKey, kSecretKey, kSessionToken}, agrees)
+             : std::ranges::all_of(std::array{kRole, kRoleService, kRoleName, kTokenFile}, agrees);
+}
 
 std::shared_ptr<store::KeySource> FollowStoreKeys(const fs::path& file) { return std::make_shared<FollowedKeys>(file); }
 

@@ -22,6 +22,8 @@ std::optional<store::Credentials> StoreKeysFromEnvironment();
 // From lines of NAME=VALUE for the same variables; with an empty path, from the environment. In both, VARVE_STORE_ROLE
 // asks for a role's keys instead.
 store::Credentials ReadStoreKeys(const std::filesystem::path& file);
+// This tells whether the file names the environment's keys or role. It fetches none, since the file's may be gone.
+bool AgreesWithEnvironment(const std::filesystem::path& file);
 // Gives the file's keys as they are replaced, within a second. While it is unusable, the last good ones stay.
 std::shared_ptr<store::KeySource> FollowStoreKeys(const std::filesystem::path& file);
 void WriteStoreKeys(const std::filesystem::path& file, const store::Credentials& keys);

@@ -20,6 +20,8 @@ constexpr uint64_t kMostPartsInFlight = 8;
 constexpr uint64_t kUploadsPerMemory = 16;
 constexpr size_t kMaxParts = 10'000;
 constexpr std::string_view kForgotten = "NoSuchUpload";
+// MinIO forgets the parts first, so it says this if it has crashed while it joined them.
+constexpr std::string_view kPartsForgotten = "InvalidPart";
 
 size_t PartsInFlight() {
   const auto limit = static_cast<uint64_t>(memory::totals.limit.load());
@@ -48,13 +50,13 @@ class Upload {
   const std::string& id() const { return id_; }
 
   // Empty if it takes a new upload: the store restarted, the reply to the last step was lost, or that met a conflict.
-  std::optional<Creation> Run(bool only_if_absent) {
+  std::optional<Creation> Run(bool only_if_absent, bool& is_in_doubt) {
     std::atomic<bool> known = true;
     std::vector<std::string> buffers(PartsInFlight());
     InParallel(etags_.size(), buffers.size(), [&](size_t part, size_t thread) {
       if (known && !SendPart(part, buffers[thread])) known = false;
     });
-    return known ? Complete(only_if_absent) : std::nullopt;
+    return known ? Complete(only_if_absent, is_in_doubt) : std::nullopt;
   }
 
   // Parts that stay behind cost space only.
@@ -73,7 +75,7 @@ class Upload {
     return reply.succeeded;
   }
 
-  std::optional<Creation> Complete(bool only_if_absent) {
+  std::optional<Creation> Complete(bool only_if_absent, bool& is_in_doubt) {
     pugi::xml_document document;
     pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
     for (size_t index = 0; index < etags_.size(); ++index) {
@@ -84,10 +86,12 @@ class Upload {
     const std::string body = FormatXml(document);
     S3Call call{.request = {.method = "POST", .target = target_, .body = body},
                 .tolerated = kForgotten,
+                .also_tolerated = kPartsForgotten,
                 .root = "CompleteMultipartUploadResult",
                 .bytes_to_store = bytes_,
                 .is_conditional = only_if_absent,
-                .ends_at_conflict = only_if_absent};
+                .ends_at_conflict = only_if_absent,
+                .is_in_doubt = &is_in_doubt};
     if (only_if_absent) call.request.headers.emplace_back(kOnlyIfAbsent);
     const S3Reply reply = caller_.Call(call);
     if (reply.succeeded) return Creation::kCreated;
@@ -107,7 +111,7 @@ class Upload {
 };
 
 Creation Store(S3Caller& caller, const std::string& path, const File& file, bool only_if_absent,
-               std::vector<std::string>& uploads) {
+               std::vector<std::string>& uploads, bool& is_in_doubt) {
   if (file.Size() > kMaxParts * kPartBytes) {
     throw Error(sqlstate::kLimitExceeded, "cannot store a file of more than {} bytes", kMaxParts * kPartBytes);
   }
@@ -115,7 +119,7 @@ Creation Store(S3Caller& caller, const std::string& path, const File& file, bool
     Upload upload(caller, path, file);
     uploads.push_back(upload.id());
     try {
-      const std::optional<Creation> creation = upload.Run(only_if_absent);
+      const std::optional<Creation> creation = upload.Run(only_if_absent, is_in_doubt);
       if (creation == Creation::kTaken && uploads.size() > 1) return Creation::kTakenMeanwhile;
       if (creation) return *creation;
     } catch (const Error&) {
@@ -131,11 +135,13 @@ uint64_t BytesHeldByUpload(const File& file) { return std::min(file.Size(), Part
 
 void UploadInParts(S3Caller& caller, const std::string& path, const File& file) {
   std::vector<std::string> uploads;
-  Store(caller, path, file, /*only_if_absent=*/false, uploads);
+  bool is_in_doubt = false;
+  Store(caller, path, file, /*only_if_absent=*/false, uploads, is_in_doubt);
 }
 
-Creation CreateInParts(S3Caller& caller, const std::string& path, const File& file, std::vector<std::string>& uploads) {
-  return Store(caller, path, file, /*only_if_absent=*/true, uploads);
+Creation CreateInParts(S3Caller& caller, const std::string& path, const File& file, std::vector<std::string>& uploads,
+                       bool& is_in_doubt) {
+  return Store(caller, path, file, /*only_if_absent=*/true, uploads, is_in_doubt);
 }
 
 void AbortUpload(S3Caller& caller, const std::string& path, const std::string& upload) {

@@ -24,8 +24,10 @@ enum class Creation {
   kTakenMeanwhile,  // Perhaps by an earlier attempt of ours, whose reply was lost.
 };
 
-// The same, unless the key exists. Adds the ID of each upload that it begins to `uploads`.
-Creation CreateInParts(S3Caller& caller, const std::string& path, const File& file, std::vector<std::string>& uploads);
+// The same, unless the key exists. Adds the ID of each upload that it begins to `uploads`. It sets `is_in_doubt` once
+// an attempt may have made the object unheard.
+Creation CreateInParts(S3Caller& caller, const std::string& path, const File& file, std::vector<std::string>& uploads,
+                       bool& is_in_doubt);
 
 void AbortUpload(S3Caller& caller, const std::string& path, const std::string& upload);
 

@@ -104,6 +104,7 @@ S3Reply S3Caller::Call(const S3Call& call) {
       reply->repeated = repeated || reply->http.resent;
       return std::move(*reply);
     }
+    if (call.is_in_doubt != nullptr) *call.is_in_doubt = true;
     spdlog::debug("retrying {}", reply.error());
     retries.PauseOrGiveUp(reply.error());
   }
@@ -156,6 +157,7 @@ std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Durati
   const HttpResponse& http = reply.http;
   const Duration elapsed = Now() - start;
   Count(call.request, http, elapsed);
+  if (call.is_in_doubt != nullptr && http.resent) *call.is_in_doubt = true;
   const bool is_small = call.request.body.size() + call.bytes_to_store + http.body.size() <= kSmallAnswerBytes;
   if (http.status != 0 && is_small && elapsed < timeout) {
     if (call.request.method == "GET") {
@@ -181,7 +183,8 @@ std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Durati
   if (call.request.method == "PUT") throttled_in_a_row_ = IsThrottling(http.status, code) ? throttled_in_a_row_ + 1 : 0;
   if (reply.succeeded) return reply;
 
-  if (!code.empty() && (code == call.tolerated || (call.is_conditional && code == kConditionFailed))) return reply;
+  if (!code.empty() && (code == call.tolerated || code == call.also_tolerated)) return reply;
+  if (call.is_conditional && code == kConditionFailed) return reply;
   if (call.ends_at_conflict && (http.status == 409 || code == "ConditionalRequestConflict")) return reply;
   const std::string_view message = error.child_value("Message");
   const std::string failure = describe(fmt::format("HTTP {} {} {}", http.status, code, message));

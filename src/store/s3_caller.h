@@ -17,12 +17,14 @@ inline constexpr std::string_view kConditionFailed = "PreconditionFailed";
 
 struct S3Call {
   HttpRequest request;
-  std::string_view tolerated;   // An S3 error code that is an answer to this call, such as NoSuchKey.
+  std::string_view tolerated;  // An S3 error code that is an answer to this call, such as NoSuchKey.
+  std::string_view also_tolerated;
   const char* root = nullptr;   // The XML element that a success must hold: S3 can report an error inside a 200.
   uint64_t bytes_to_store = 0;  // Beyond the request's body. The store may be silent while it makes them durable.
   bool hedge = false;
   bool is_conditional = false;    // Then a failed condition is an answer too.
   bool ends_at_conflict = false;  // And so is a 409, after which this request cannot succeed.
+  bool* is_in_doubt = nullptr;    // The call sets this once an attempt may have had its effect unheard.
 };
 
 struct S3Reply {

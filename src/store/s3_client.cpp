@@ -21,6 +21,7 @@ constexpr size_t kMaxKeysPerRequest = 1000;
 // Enough to find several denied keys in a request, and few enough for a store that denies all.
 constexpr int kMostHalvings = 64;
 constexpr size_t kMaxEmptyPages = 10'000;
+constexpr std::string_view kBeyondEnd = "InvalidRange";
 
 class S3Client : public ObjectStore, public ReplacingStore {
  public:
@@ -109,11 +110,19 @@ class S3Client : public ObjectStore, public ReplacingStore {
                   OpenWrites& open) override {
     const File file(path, O_RDONLY);
     Creation creation{};
-    create_room_.Run(BytesHeldByUpload(file), [&] {
-      creation = always_in_parts || file.Size() > kPartBytes ? CreateInParts(caller_, PathOf(key), file, open.uploads)
-                                                             : CreateAtOnce(key, ReadFile(path), open);
-    });
-    return creation == Creation::kCreated || (creation == Creation::kTakenMeanwhile && Holds(key, file));
+    bool is_in_doubt = false;
+    try {
+      create_room_.Run(BytesHeldByUpload(file), [&] {
+        creation = always_in_parts || file.Size() > kPartBytes
+                       ? CreateInParts(caller_, PathOf(key), file, open.uploads, is_in_doubt)
+                       : CreateAtOnce(key, ReadFile(path), open, is_in_doubt);
+      });
+      return creation == Creation::kCreated || (creation == Creation::kTakenMeanwhile && Holds(key, file));
+    } catch (const Error& error) {
+      // The last attempt's error says nothing of the earlier ones. A caller that asks for parts takes its objects back.
+      if (!is_in_doubt || always_in_parts) throw;
+      throw Error(sqlstate::kOutcomeUnknown, "{}; {} may appear whole all the same", error.what(), key);
+    }
   }
 
   void Abort(const std::string& key, const std::string& upload) override { AbortUpload(caller_, PathOf(key), upload); }
@@ -174,23 +183,32 @@ class S3Client : public ObjectStore, public ReplacingStore {
     const uint64_t last = range.offset + range.length - 1;
     HttpRequest request{.target = PathOf(key), .headers = {fmt::format("Range: bytes={}-{}", range.offset, last)}};
     if (!etag.empty()) request.headers.push_back("If-Match: " + etag);
-    S3Reply reply =
-        caller_.Call({.request = request, .tolerated = "NoSuchKey", .hedge = true, .is_conditional = !etag.empty()});
+    S3Reply reply = caller_.Call({.request = request,
+                                  .tolerated = "NoSuchKey",
+                                  .also_tolerated = kBeyondEnd,
+                                  .hedge = true,
+                                  .is_conditional = !etag.empty()});
+    // Callers ask only for bytes that they know the object to have.
+    const auto cut_short = [&] {
+      return Error(sqlstate::kCorrupt, "{} is damaged: it ends before byte {}", key, last);
+    };
+    if (reply.xml.child("Error").child_value("Code") == kBeyondEnd) throw cut_short();
     // A store that ignores the condition still says what it sends.
     if (!reply.succeeded || (!etag.empty() && !reply.http.etag.empty() && !reply.http.etag.contains(etag))) {
       return std::nullopt;
     }
     const bool starts_right = reply.http.status == 206 || range.offset == 0;
+    if (starts_right && reply.http.body.size() < range.length) throw cut_short();
     if (!starts_right || reply.http.body.size() != range.length) {
       throw Error(sqlstate::kIoError, "the object store did not give bytes {} to {} of {}", range.offset, last, key);
     }
     return std::move(reply.http);
   }
 
-  Creation CreateAtOnce(const std::string& key, std::string_view bytes, OpenWrites& open) {
+  Creation CreateAtOnce(const std::string& key, std::string_view bytes, OpenWrites& open, bool& is_in_doubt) {
     const HttpRequest request{.method = "PUT", .target = PathOf(key), .headers = {kOnlyIfAbsent}, .body = bytes};
     open.has_put = true;
-    const S3Reply reply = caller_.Call({.request = request, .is_conditional = true});
+    const S3Reply reply = caller_.Call({.request = request, .is_conditional = true, .is_in_doubt = &is_in_doubt});
     open.has_put = reply.repeated;
     return reply.succeeded ? Creation::kCreated : reply.repeated ? Creation::kTakenMeanwhile : Creation::kTaken;
   }

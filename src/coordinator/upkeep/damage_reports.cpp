@@ -14,16 +14,11 @@ bool IsDamage(const Error& error) {
 }
 
 void DamageReports::Note(const Error& error) {
-  const bool is_damage = IsDamage(error);
-  if (error.cause() != Cause::kDataFile || (!is_damage && error.code() != sqlstate::kIoError)) return;
+  if (!IsDamage(error)) return;
   const auto note_if_named = [&](catalog::PartId part, const catalog::pb::DataFile& object) {
     if (object.id() != error.object()) return;
     const std::lock_guard lock(mutex_);
-    if (!is_damage) {
-      suspected_[part] = object;
-    } else if (damaged_.insert(part).second) {
-      spdlog::warn("a derived file will be built again: {}", error.what());
-    }
+    if (damaged_.insert(part).second) spdlog::warn("a derived file will be built again: {}", error.what());
   };
   for (const auto registry = meta_.PinDerived(); const auto& set : registry->sets() | std::views::values) {
     for (const auto& [id, part] : set->parts) {
@@ -36,23 +31,7 @@ void DamageReports::Note(const Error& error) {
   }
 }
 
-// A read of an object that was cut short fails with the same code as one that the store refuses.
-void DamageReports::CheckSuspected() {
-  std::unique_lock lock(mutex_);
-  const auto suspected = std::exchange(suspected_, {});
-  lock.unlock();
-  for (const auto& [part, object] : suspected) {
-    const std::string key = catalog::DataKey(object.id());
-    const std::vector<store::ObjectInfo> listed = store_.List(key, "", 1);
-    if (!listed.empty() && listed[0].key == key && listed[0].bytes == object.bytes()) continue;
-    spdlog::warn("a derived file will be built again: {} is not whole in the store", key);
-    const std::lock_guard again(mutex_);
-    damaged_.insert(part);
-  }
-}
-
 void DamageReports::DropParts(const Cancellation& cancel) {
-  CheckSuspected();
   catalog::pb::DerivedChange change;
   {
     const std::lock_guard lock(mutex_);

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <set>
 
 #include "catalog/derived/derived_files.h"
 #include "meta/client.h"
-#include "store/object_store.h"
 
 namespace varve::coordinator {
 
@@ -17,7 +15,7 @@ bool IsDamage(const Error& error);
 // object that is missing or has other bytes is damaged: an outage or a refusal says nothing about it. Thread-safe.
 class DamageReports {
  public:
-  DamageReports(meta::Client& meta, store::ObjectStore& store) : meta_(meta), store_(store) {}
+  explicit DamageReports(meta::Client& meta) : meta_(meta) {}
 
   // Ignores an error that is not about one of the derived files. It does not block.
   void Note(const Error& error);
@@ -25,13 +23,9 @@ class DamageReports {
   void DropParts(const Cancellation& cancel);
 
  private:
-  void CheckSuspected();
-
   meta::Client& meta_;
-  store::ObjectStore& store_;
   std::mutex mutex_;  // It guards all that follows.
   std::set<catalog::PartId> damaged_;
-  std::map<catalog::PartId, catalog::pb::DataFile> suspected_;  // Each has the object that could not be read.
 };
 
 }  // namespace varve::coordinator

@@ -79,7 +79,7 @@ class Upkeep : public sql::DerivedHost {
   Traffic traffic_{services_, *store_};
   UpkeepPlanner planner_;
   Chooser chooser_{services_, traffic_, planner_};
-  DamageReports damage_{services_.meta, *store_};
+  DamageReports damage_{services_.meta};
   BuildFailures failures_;
   OverloadPause minor_copies_;
   SummaryPlanner summary_planner_;

@@ -101,3 +101,11 @@ def test_a_readable_secret_is_taken_only_on_request(make_cluster):
         cluster.up()
     allowed = make_cluster(dir=cluster.dir, workers=1, env={"VARVE_ALLOW_READABLE_SECRETS": "1"})
     assert allowed.sql("SELECT 1") == [(1,)]
+
+
+@pytest.mark.parametrize("saved", ["VARVE_STORE_ROLE=web-identity\nAWS_WEB_IDENTITY_TOKEN_FILE=/gone\n", ""])
+def test_new_keys_do_not_need_the_old_ones(s3, make_cluster, monkeypatch, saved):
+    cluster = start_with_a_role(s3, make_cluster, monkeypatch)
+    cluster.down()
+    (cluster.dir / "secrets/store-keys").write_text(saved)
+    assert cluster.up().sql("FROM t") == [(1,)]

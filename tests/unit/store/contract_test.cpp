@@ -78,8 +78,8 @@ TEST_P(StoreContract, RangesAreExact) {
     EXPECT_TRUE(store_->GetRange("file", {offset, length}) == bytes.substr(offset, length)) << offset;
   }
   EXPECT_TRUE(store_->GetRange("file", {0, bytes.size()}) == bytes);
-  EXPECT_EQ(ErrorOf([&] { store_->GetRange("file", {bytes.size() - 1, 2}); }).code(), sqlstate::kIoError);
-  EXPECT_EQ(ErrorOf([&] { store_->GetRange("file", {bytes.size(), 1}); }).code(), sqlstate::kIoError);
+  EXPECT_EQ(ErrorOf([&] { store_->GetRange("file", {bytes.size() - 1, 2}); }).code(), sqlstate::kCorrupt);
+  EXPECT_EQ(ErrorOf([&] { store_->GetRange("file", {bytes.size(), 1}); }).code(), sqlstate::kCorrupt);
   EXPECT_EQ(ErrorOf([&] { store_->GetRange("other", {0, 1}); }).code(), sqlstate::kMissingFile);
 }
 
