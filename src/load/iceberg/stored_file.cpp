@@ -6,12 +6,15 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "base/error.h"
 #include "embedded/column_type.h"
 #include "load/iceberg/schema.h"
 #include "load/sources/parquet_footer.h"
+#include "load/support/session.h"
+#include "load/values/exact_cast.h"
 
 namespace varve::load::iceberg {
 namespace {
@@ -29,10 +32,20 @@ const pb::MappedName& Mapped(const pb::MappedName& parent, const std::string& na
   return pb::MappedName::default_instance();
 }
 
+// Some readers go by a file's IDs if it has any, and others only if it has them all.
+bool HasAllIds(const duckdb_parquet::FileMetaData& footer) {
+  return std::ranges::all_of(footer.schema | std::views::drop(1), [](const duckdb_parquet::SchemaElement& element) {
+    // The group between a list or map and its elements is no field.
+    return element.__isset.field_id ||
+           (element.num_children > 0 && element.repetition_type == duckdb_parquet::FieldRepetitionType::REPEATED);
+  });
+}
+
 class FieldReader {
  public:
-  FieldReader(const duckdb_parquet::FileMetaData& footer, std::span<const LeafForm> leaves, bool has_mapping)
-      : footer_(footer), leaves_(leaves), has_mapping_(has_mapping) {}
+  FieldReader(const duckdb_parquet::FileMetaData& footer, std::span<const LeafForm> leaves, bool has_mapping,
+              bool has_all_ids)
+      : footer_(footer), leaves_(leaves), has_mapping_(has_mapping), has_all_ids_(has_all_ids) {}
 
   StoredField Named(const ParquetColumn& column, const pb::MappedName& parent) {
     const duckdb_parquet::SchemaElement& element = footer_.schema.at(ElementOf(column));
@@ -40,6 +53,13 @@ class FieldReader {
     StoredField field = Any(column, mapped);
     if (element.__isset.field_id) {
       field.id = element.field_id;
+      if (has_mapping_ && !has_all_ids_ && !(mapped.has_id() && mapped.id() == element.field_id)) {
+        throw Error(sqlstate::kBadFile,
+                    "only some of its fields have IDs, and \"{}\" has the ID {}, where the table's name mapping gives "
+                    "{}; {}",
+                    element.name, element.field_id, mapped.has_id() ? std::to_string(mapped.id()) : "none",
+                    kRewriteAdvice);
+      }
     } else if (!has_mapping_) {
       throw Error(sqlstate::kNotSupported, "its column \"{}\" has no field ID, and the table has no name mapping",
                   element.name);
@@ -78,6 +98,7 @@ class FieldReader {
   const duckdb_parquet::FileMetaData& footer_;
   std::span<const LeafForm> leaves_;
   const bool has_mapping_;
+  const bool has_all_ids_;
 };
 
 // With the type and form that a nested field of these parts has.
@@ -131,6 +152,18 @@ Projection Leaf(const pb::Field& field, const StoredField& stored, const std::st
   return {sql, stored.type, {.leaves = {form}}};
 }
 
+// Readers differ in which of the two they prefer, so they must agree.
+Projection Agreed(const pb::Field& field, Projection of_partition, const Projection& of_file) {
+  const auto value_of = [&](const Projection& one) { return ExactCastSql(one.sql, field.type(), one.form); };
+  const std::string message = fmt::format(
+      "'its column \"' || {} || '\" has ' || coalesce({}::VARCHAR, 'NULL') || ', but its partition has ' || "
+      "coalesce({}::VARCHAR, 'NULL') || '; rewrite the file'",
+      Literal(field.name()), value_of(of_file), value_of(of_partition));
+  of_partition.sql = fmt::format("CASE WHEN {} IS NOT DISTINCT FROM {} THEN {} ELSE error({}) END", value_of(of_file),
+                                 value_of(of_partition), of_partition.sql, message);
+  return of_partition;
+}
+
 pb::Field::Kind KindOf(const LogicalType& type) {
   if (type.id() == LogicalTypeId::STRUCT) return pb::Field::STRUCT;
   if (type.id() == LogicalTypeId::LIST) return pb::Field::LIST;
@@ -148,8 +181,9 @@ StoredFile::StoredFile(duckdb::ClientContext& context, const std::filesystem::pa
   }
   const std::vector<ValueForm> forms = FormsOfColumns(reader, "UTC");
   root_.type = reader.root_schema->type;
+  const bool has_all_ids = HasAllIds(*reader.GetFileMetadata());
   for (size_t i = 0; i < forms.size(); ++i) {
-    FieldReader fields(*reader.GetFileMetadata(), forms[i].leaves, table.has_name_mapping());
+    FieldReader fields(*reader.GetFileMetadata(), forms[i].leaves, table.has_name_mapping(), has_all_ids);
     root_.children.push_back(fields.Named(reader.root_schema->children.at(i), table.name_mapping()));
   }
 }
@@ -199,10 +233,9 @@ std::string StoredFile::Key(const pb::Field& path) const {
 
 Projection StoredFile::Project(const pb::Field& field, const Place& place) const {
   const auto of_partition = entry_.constants().find(field.id());
-  if (of_partition != entry_.constants().end() && (place.field == nullptr || place.field->is_mapped)) {
-    return Constant(field, of_partition->second);
-  }
+  const bool is_partition = of_partition != entry_.constants().end();
   if (place.field == nullptr) {
+    if (is_partition) return Constant(field, of_partition->second);
     if (field.absent().empty()) throw Error(sqlstate::kBadFile, "it lacks the required column \"{}\"", field.name());
     return Constant(field, field.absent());
   }
@@ -210,7 +243,9 @@ Projection StoredFile::Project(const pb::Field& field, const Place& place) const
     throw Error(sqlstate::kBadFile, "it has \"{}\" as {}, unlike the table", field.name(),
                 place.field->type.ToString());
   }
-  return field.kind() == pb::Field::LEAF ? Leaf(field, *place.field, place.sql) : ProjectNested(field, place);
+  if (field.kind() != pb::Field::LEAF) return ProjectNested(field, place);
+  const Projection own = Leaf(field, *place.field, place.sql);
+  return is_partition && place.field->is_mapped ? Agreed(field, Constant(field, of_partition->second), own) : own;
 }
 
 Projection StoredFile::ProjectNested(const pb::Field& field, const Place& place) const {

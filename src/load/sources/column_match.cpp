@@ -1,5 +1,6 @@
 #include "load/sources/column_match.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -18,6 +19,7 @@
 #include "embedded/time_places.h"
 #include "load/csv/csv_header.h"
 #include "load/sources/doubtful_points.h"
+#include "load/support/names.h"
 #include "load/support/vector_leaves.h"
 #include "load/values/exact_cast.h"
 #include "load/values/exported_places.h"
@@ -56,10 +58,12 @@ struct Match {
   std::vector<std::string> defaulted;
 };
 
-// Some programs quote every field, so "" is an empty string only where a column can hold one.
+// Some programs quote every field, so "" is NULL unless the column's type has an empty value in PostgreSQL. The cast
+// decides on that.
 std::string TextSql(const std::string& text, const LogicalType& type) {
   const bool is_label = type.id() == duckdb::LogicalTypeId::ENUM && duckdb::EnumType::GetPos(type, "") >= 0;
-  return type == LogicalType::VARCHAR || type == LogicalType::BLOB || is_label ? text : EmptyAsNullSql(text);
+  const bool may_be_empty = type == LogicalType::VARCHAR || type == LogicalType::BLOB || type == LogicalType::BIT;
+  return may_be_empty || is_label ? text : EmptyAsNullSql(text);
 }
 
 Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& type) {
@@ -70,9 +74,10 @@ Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& ty
                 "field \"{}\" of column \"{}\" is given more than once, in some letter case", input.form.repeated_field,
                 layout.names[field]);
   }
-  // Strings must become bytes leaf by leaf, as ReadLeaves does it.
+  // Only ReadLeaves makes bytes of strings leaf by leaf, and matches the names of fields beyond ASCII.
   if (layout.is_parquet() && input.form.leaves.empty() && input.type != type &&
-      duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::BLOB)) {
+      (duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::BLOB) ||
+       !std::ranges::all_of(input.type.ToString(), absl::ascii_isascii))) {
     duckdb::TypeVisitor::Contains(input.type, [&](const LogicalType& part) {
       if (!part.IsNested()) input.form.leaves.emplace_back();
       return false;
@@ -105,41 +110,41 @@ std::string DefaultSql(const Column& column) {
 // For a scan of `files`, which share a layout.
 Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>& columns) {
   const SourceLayout& layout = files.front().layout;
-  std::map<std::string, size_t> by_name;
+  std::vector<std::string> names;
   for (const Column& column : columns) {
-    if (!catalog::IsPlacesColumn(column.id())) by_name.emplace(Lowercase(column.name()), by_name.size());
+    if (!catalog::IsPlacesColumn(column.id())) names.push_back(column.name());
   }
 
-  Match match{std::vector<Input>(by_name.size()), layout.left_out};
+  Match match{std::vector<Input>(names.size()), layout.left_out};
   using enum pgtypes::CopyFormat::Kind;
   const std::string_view header_advice = layout.kind == kCsv || layout.kind == kText ? kHeaderAdvice : "";
   for (size_t i = 0; i < layout.names.size(); ++i) {
-    const auto found = by_name.find(Lowercase(layout.names[i]));
-    if (found == by_name.end() && !layout.ignores_extra_columns) {
+    const auto found = FindName(layout.names[i], names);
+    if (!found && !layout.ignores_extra_columns) {
       throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"{}; {}", layout.names[i], header_advice,
                   kExtraColumnsAdvice);
     }
-    if (found == by_name.end()) {
+    if (!found) {
       match.left_out.push_back(layout.names[i]);
-    } else if (match.inputs[found->second].is_given()) {
+    } else if (match.inputs[*found].is_given()) {
       throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", layout.names[i]);
     } else {
-      match.inputs[found->second] = FieldInput(layout, i, embedded::ParseType(columns[found->second].type()));
+      match.inputs[*found] = FieldInput(layout, i, embedded::ParseType(columns[*found].type()));
       if (!layout.is_parquet() || files.front().places[i].empty()) continue;
-      for (const SourceFile& file : files) match.inputs[found->second].runs_of_places.push_back(file.places[i]);
+      for (const SourceFile& file : files) match.inputs[*found].runs_of_places.push_back(file.places[i]);
     }
   }
   // A folder above the table's own may look like a partition too, so one that the table lacks is no error.
   for (size_t i = 0; i < layout.folder_names.size(); ++i) {
-    const auto found = by_name.find(Lowercase(layout.folder_names[i]));
-    if (found == by_name.end()) {
+    const auto found = FindName(layout.folder_names[i], names);
+    if (!found) {
       match.left_out.push_back(layout.folder_names[i]);
       continue;
     }
     std::vector<duckdb::Value> values;
     for (const SourceFile& file : files) values.push_back(file.folder_values[i]);
-    const LogicalType type = embedded::ParseType(columns[found->second].type());
-    match.inputs[found->second] = {TextSql(OfFileSql(values), type), LogicalType::VARCHAR};
+    const LogicalType type = embedded::ParseType(columns[*found].type());
+    match.inputs[*found] = {TextSql(OfFileSql(values), type), LogicalType::VARCHAR};
   }
   const bool has_filename = layout.ends_with_filename && columns.size() > 1;
   if (std::ranges::count_if(match.inputs, &Input::is_given) == (has_filename ? 1 : 0)) {
@@ -169,11 +174,13 @@ void FindMissingFields(const ValueForm& form, const LogicalType& given, const Lo
     FindMissingFields(form, is_field ? StructType::GetChildType(element, 0) : element, *element_of(wanted), path,
                       missing);
   } else if (given.id() == LogicalTypeId::STRUCT && wanted.id() == LogicalTypeId::STRUCT) {
-    std::map<std::string, LogicalType> fields;
-    for (const auto& [name, type] : StructType::GetChildTypes(given)) fields.emplace(Lowercase(name), type);
-    for (const auto& [name, type] : StructType::GetChildTypes(wanted)) {
+    std::map<size_t, LogicalType> fields;
+    for (const auto& [name, type] : StructType::GetChildTypes(given)) {
+      if (const auto place = FindField(name, wanted)) fields.emplace(*place, type);
+    }
+    for (size_t place = 0; const auto& [name, type] : StructType::GetChildTypes(wanted)) {
       const std::string inner = fmt::format("{}.{}", path, name);
-      if (const auto found = fields.find(Lowercase(name)); found != fields.end()) {
+      if (const auto found = fields.find(place++); found != fields.end()) {
         FindMissingFields(form, found->second, type, inner, missing);
       } else {
         missing.push_back(inner);
@@ -189,11 +196,23 @@ std::string Listed(const std::vector<std::string>& columns) {
                      fmt::join(columns | std::views::take(kMostNamedColumns), "\", \""), more);
 }
 
-std::string TextOf(duckdb::ClientContext& context, const duckdb::Value& value, const ValueForm& form) {
-  if (form.leaves.empty()) return value.ToString();
-  duckdb::Vector stored(value);
-  const auto read = ReadLeaves(context, stored, 1, form, pgtypes::WithTextLeaves(value.type()));
-  return (read ? read->GetValue(0) : value).ToString();
+// A duckdb::Value cannot hold all that a file may have, such as a map with a repeated key. And a slice would keep the
+// other rows' elements.
+duckdb::Vector CopyOfRow(const duckdb::Vector& values, duckdb::idx_t row) {
+  duckdb::Vector value(values.GetType(), 1);
+  duckdb::VectorOperations::Copy(values, value, row + 1, row, 0);
+  return value;
+}
+
+std::string TextOf(duckdb::ClientContext& context, const duckdb::Vector& values, duckdb::idx_t row,
+                   const ValueForm& form) {
+  duckdb::Vector value = CopyOfRow(values, row);
+  if (HasValueBeyondType(value, 1)) return "?";  // DuckDB's casts to text count on the range.
+  auto read = form.leaves.empty() ? duckdb::Vector(value)
+                                  : ReadLeaves(context, value, 1, form, pgtypes::WithTextLeaves(value.GetType()));
+  duckdb::Vector text(LogicalType::VARCHAR, 1);
+  duckdb::VectorOperations::DefaultCast(read ? *read : value, text, 1);
+  return text.GetValue(0).ToString();
 }
 
 bool HasMorePlaces(duckdb::Vector& times, duckdb::idx_t count, int places) {
@@ -212,15 +231,14 @@ std::optional<Error> FindProblem(duckdb::ClientContext& context, duckdb::Vector&
   if (column.not_null() && input.is_missing.empty() && duckdb::VectorOperations::HasNull(values, count)) {
     return Error(sqlstate::kNotNullViolation, "column \"{}\" is NOT NULL, but has no value", column.name());
   }
-  const duckdb::Value first = values.GetValue(0);
   duckdb::Vector cast(type, count);
   if (const auto problem = TryCastExactly(context, values, cast, count, input.form)) {
     return Error(sqlstate::kInvalidText, "column \"{}\": {} {}", column.name(),
-                 Shown(TextOf(context, first, input.form)), *problem);
+                 Shown(TextOf(context, values, 0, input.form)), *problem);
   }
   if (column.has_time_places() && HasMorePlaces(cast, count, embedded::TimePlacesOf(column))) {
     return Error(sqlstate::kInvalidText, "column \"{}\": {} has more than {} places of a second", column.name(),
-                 Shown(TextOf(context, first, input.form)), column.time_places());
+                 Shown(TextOf(context, values, 0, input.form)), column.time_places());
   }
   const auto length = embedded::TextLength::Of(column);
   if (!length.is_limited()) return std::nullopt;
@@ -251,10 +269,10 @@ void VisitBadRows(LoadSession& session, const SourceFile& file, const std::vecto
   const auto as_json = [&](const duckdb::DataChunk& chunk, duckdb::idx_t row) {
     std::vector<std::string> members;
     for (size_t i = 0; i < inputs.size(); ++i) {
-      const duckdb::Value value = chunk.GetValue(i, row);
+      const bool is_null = duckdb::FlatVector::IsNull(CopyOfRow(chunk.data[i], row), 0);
       members.push_back(fmt::format(
           "{}: {}", embedded::json::Quote(columns[i].name()),
-          value.IsNull() ? "null" : embedded::json::Quote(TextOf(session.context(), value, inputs[i].form))));
+          is_null ? "null" : embedded::json::Quote(TextOf(session.context(), chunk.data[i], row, inputs[i].form))));
     }
     return fmt::format("{{{}}}", fmt::join(members, ", "));
   };
@@ -268,7 +286,7 @@ void VisitBadRows(LoadSession& session, const SourceFile& file, const std::vecto
       if (!find(chunk->data[i], chunk->size())) continue;
       for (duckdb::idx_t row = 0; row < chunk->size(); ++row) {
         if (causes.contains(row)) continue;
-        duckdb::Vector value(chunk->GetValue(i, row));
+        duckdb::Vector value = CopyOfRow(chunk->data[i], row);
         if (auto cause = find(value, 1)) causes.emplace(row, *std::move(cause));
       }
     }
@@ -292,8 +310,8 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
   ReadingFile(files.front(), [&] { inputs = MatchColumns(files, columns).inputs; });
   std::vector<std::string> list;
   for (const auto& [input, column] : std::views::zip(inputs, columns)) {
-    const bool is_ready = input.type == embedded::ParseType(column.type()) && input.form.leaves.empty() &&
-                          !duckdb::TypeVisitor::Contains(input.type, duckdb::LogicalTypeId::MAP);
+    const bool is_ready =
+        input.type == embedded::ParseType(column.type()) && input.form.leaves.empty() && !NeedsCheck(input.type);
     list.push_back(is_ready ? input.sql : ExactCastSql(input.sql, column.type(), input.form));
     list.back() = input.OrIfMissing(list.back(), DefaultSql(column));
     if (column.has_time_places())

@@ -93,7 +93,9 @@ LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parque
     case LogicalTypeId::TIMESTAMP_NS:
       return {Kind::kNanos, stated};
     case LogicalTypeId::TIME_NS:
-      return {Kind::kTimeNanos};
+      return {Kind::kTimeNanos, element.logicalType.TIME.isAdjustedToUTC ? Zone::kStated : Zone::kNone};
+    case LogicalTypeId::TIME_TZ:
+      return {Kind::kTimeInUtc};
     default:
       return {};
   }

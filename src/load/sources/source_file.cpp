@@ -2,9 +2,7 @@
 
 #include <parquet_reader.hpp>
 
-#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
-#include <unicode/unistr.h>
 
 #include <algorithm>
 #include <map>
@@ -25,6 +23,7 @@
 #include "load/sources/gunzip.h"
 #include "load/sources/parquet_footer.h"
 #include "load/sources/unzstd.h"
+#include "load/support/names.h"
 #include "load/values/exact_cast.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
@@ -54,6 +53,7 @@ class SourceOpener {
                std::string scratch_prefix)
       : session_(session), options_(options), scratch_prefix_(std::move(scratch_prefix)) {
     for (const Column& column : columns) by_name_.emplace(Lowercase(column.name()), &column);
+    names_.assign_range(by_name_ | std::views::keys);
     for (const std::string& name : options.columns) {
       if (!IsColumn(name)) throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"", name);
       listed_.push_back(*by_name_.at(Lowercase(name)));
@@ -288,11 +288,8 @@ class SourceOpener {
 
   // The table's own spelling, for a name that differs from just one of them in the case of letters beyond ASCII.
   std::string ColumnFor(const std::string& name) const {
-    if (IsColumn(name) || std::ranges::all_of(name, absl::ascii_isascii)) return name;
-    const auto folded = [](const std::string& text) { return icu::UnicodeString::fromUTF8(text).foldCase(); };
-    auto alike = by_name_ | std::views::keys |
-                 std::views::filter([&](const std::string& column) { return folded(column) == folded(name); });
-    return std::ranges::distance(alike) == 1 ? alike.front() : name;
+    if (IsColumn(name)) return name;
+    return FindName(name, names_).transform([&](size_t column) { return names_[column]; }).value_or(name);
   }
 
   // This is PostgreSQL's HEADER match, except that the header need not name a column which the file's folder fills.
@@ -335,6 +332,7 @@ class SourceOpener {
   const std::string scratch_prefix_;
   size_t copies_ = 0;
   std::map<std::string, const Column*> by_name_;
+  Names names_;                 // They are the keys of that.
   std::vector<Column> listed_;  // Those that the fields of a file without names fill.
 };
 

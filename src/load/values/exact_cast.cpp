@@ -19,6 +19,7 @@
 #include "embedded/text_length.h"
 #include "embedded/time_places.h"
 #include "load/support/bound_argument.h"
+#include "load/support/names.h"
 #include "load/support/session.h"
 #include "load/support/vector_leaves.h"
 #include "load/values/parquet_values.h"
@@ -74,6 +75,13 @@ std::string NotValid(const LogicalType& type, const ValueForm& form) {
   return fmt::format("is not a valid {}{}", type.ToString(), hint);
 }
 
+bool MayExceed(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) {
+    using enum LogicalTypeId;
+    return std::ranges::contains(std::array{TIME, TIME_NS, DECIMAL}, part.id());
+  });
+}
+
 bool IsText(const LogicalType& type) { return type.id() == LogicalTypeId::VARCHAR; }
 
 std::string_view FindTextLoss(Vector& texts, duckdb::idx_t count, const LogicalType& type) {
@@ -126,6 +134,14 @@ bool HasRepeatedKey(Vector& values, duckdb::idx_t count) {
          HasRepeatedKey(duckdb::ListVector::GetEntry(values), duckdb::ListVector::GetListSize(values));
 }
 
+// DuckDB takes a struct whose first field has no name for one without any, and casts it by position, also back.
+bool HasNamelessField(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) {
+    return part.id() == LogicalTypeId::STRUCT &&
+           std::ranges::contains(duckdb::StructType::GetChildTypes(part) | std::views::keys, "");
+  });
+}
+
 // The cast takes every number but 0 for true.
 bool HasNumberBeyondBoolean(Vector& jsons, duckdb::idx_t count) {
   bool has_one = false;
@@ -147,10 +163,8 @@ const LogicalType* ElementTypeOf(const LogicalType& type) {
 bool HasMoreDimensions(const LogicalType& from, const LogicalType& to) {
   if (from.id() == LogicalTypeId::STRUCT && to.id() == LogicalTypeId::STRUCT) {
     return std::ranges::any_of(duckdb::StructType::GetChildTypes(from), [&](const auto& given) {
-      return std::ranges::any_of(duckdb::StructType::GetChildTypes(to), [&](const auto& wanted) {
-        return duckdb::StringUtil::CIEquals(given.first, wanted.first) &&
-               HasMoreDimensions(given.second, wanted.second);
-      });
+      const auto wanted = FindField(given.first, to);
+      return wanted && HasMoreDimensions(given.second, duckdb::StructType::GetChildType(to, *wanted));
     });
   }
   const LogicalType* given = ElementTypeOf(from);
@@ -287,6 +301,7 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
                                           const ValueForm& form) {
   if (count == 0) return std::nullopt;  // A vector without room has no buffer.
   const LogicalType type = to.GetType();
+  if (HasValueBeyondType(from, count)) return fmt::format("is beyond its own type, {}", from.GetType().ToString());
   if (!form.leaves.empty()) {
     auto read = ReadLeaves(context, from, count, form, type);
     return read ? TryCastExactly(context, *read, to, count) : std::optional(read.error());
@@ -300,6 +315,8 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
   if (IsText(from.GetType()) && type.IsNested()) return CastNestedText(context, from, to, count);
   if (from.GetType() == LogicalType::VARCHAR) return CastText(context, from, to, count, form);
   if (embedded::IsJsonb(type)) return CastThroughJson(context, from, to, count);
+  if (HasNamelessField(from.GetType()) && duckdb::VectorOperations::HasNotNull(from, count))
+    return Unfit(type, "one of its fields has no name");
   if (!TryCast(context, from, to, count)) return NotValid(type, {});
   if (HasMoreDimensions(from.GetType(), type) && duckdb::VectorOperations::HasNotNull(from, count))
     return Unfit(type, "it has more dimensions");
@@ -308,6 +325,37 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
   if (from.GetType().IsJSONType()) return Unfit(type, FindTextLoss(from, count, type));
   const bool same = from.GetType() == LogicalType::SQLNULL || CastsBack(context, from, to, count);
   return Unfit(type, same ? "" : "it would change");
+}
+
+bool HasValueBeyondType(Vector& values, duckdb::idx_t count) {
+  if (!MayExceed(values.GetType())) return false;
+  bool is_beyond = false;
+  ForEachLeaf(values, count, [&](Vector& leaf, duckdb::idx_t size) {
+    const auto require_between = [&]<typename T>(T least, T most) {
+      ForEachValue<T>(leaf, size, [&](T value) { is_beyond |= value < least || value > most; });
+    };
+    const LogicalType& type = leaf.GetType();
+    if (type.id() == LogicalTypeId::TIME) return require_between(int64_t{0}, duckdb::Interval::MICROS_PER_DAY);
+    if (type.id() == LogicalTypeId::TIME_NS) return require_between(int64_t{0}, duckdb::Interval::NANOS_PER_DAY);
+    if (type.id() != LogicalTypeId::DECIMAL) return;
+    const duckdb::hugeint_t most = duckdb::Hugeint::POWERS_OF_TEN[duckdb::DecimalType::GetWidth(type)] - 1;
+    const auto low = static_cast<int64_t>(most.lower);
+    switch (type.InternalType()) {
+      case duckdb::PhysicalType::INT16:
+        return require_between(static_cast<int16_t>(-low), static_cast<int16_t>(low));
+      case duckdb::PhysicalType::INT32:
+        return require_between(static_cast<int32_t>(-low), static_cast<int32_t>(low));
+      case duckdb::PhysicalType::INT64:
+        return require_between(-low, low);
+      default:
+        return require_between(-most, most);
+    }
+  });
+  return is_beyond;
+}
+
+bool NeedsCheck(const LogicalType& type) {
+  return MayExceed(type) || duckdb::TypeVisitor::Contains(type, LogicalTypeId::MAP);
 }
 
 void EmptyAsNull(Vector& texts, duckdb::idx_t count, Vector& result) {

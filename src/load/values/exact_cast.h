@@ -15,6 +15,12 @@ namespace varve::load {
 std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, duckdb::Vector& from, duckdb::Vector& to,
                                           duckdb::idx_t count, const ValueForm& form = {});
 
+// Parquet stores times of day and decimals in integers that hold more than their types do, and its reader does not
+// look.
+bool HasValueBeyondType(duckdb::Vector& values, duckdb::idx_t count);
+// This tells whether a file can give values of this type that a column of the same type must not get.
+bool NeedsCheck(const duckdb::LogicalType& type);
+
 // As nullif(text, ''), which would copy every text.
 void EmptyAsNull(duckdb::Vector& texts, duckdb::idx_t count, duckdb::Vector& result);
 

@@ -21,8 +21,6 @@ namespace {
 using duckdb::LogicalType;
 
 constexpr const char* kFunctionName = "varve_exported_places";
-// Every reader parses the footer, so it must stay within a few MB. Further rows' places are unknown.
-constexpr size_t kMostRuns = 1 << 20;
 
 // For each run, the row after it and its least places. Empty if they are misspelled.
 using RunEnds = std::vector<std::pair<uint64_t, int32_t>>;
@@ -58,17 +56,14 @@ void PlacesRecorder::Add(duckdb::Vector& numbers, duckdb::Vector& places, duckdb
   const auto* shown = duckdb::FlatVector::GetData<int32_t>(places);
   for (duckdb::idx_t row = 0; row < count; ++row, ++runs_.back().rows) {
     const int32_t least = runs_.back().least;
-    if (duckdb::FlatVector::IsNull(places, row) || shown[row] == least || runs_.size() > kMostRuns) continue;
+    if (duckdb::FlatVector::IsNull(places, row) || shown[row] == least) continue;
     const bool is_padded = EndsInZero(digits[row], scale, shown[row]);
     if (shown[row] > least && !is_padded) continue;
-    runs_.push_back({0, runs_.size() == kMostRuns ? catalog::kUnknownPlaces
-                        : is_padded               ? std::min(shown[row], catalog::kUnknownPlaces)
-                                                  : 0});
+    runs_.push_back({0, is_padded ? std::min(shown[row], catalog::kUnknownPlaces) : 0});
   }
 }
 
-std::string PlacesRecorder::Take(uint64_t rows) {
-  std::string text;
+void PlacesRecorder::Take(uint64_t rows, std::string& text) {
   while (rows > 0) {
     Run& run = runs_.front();
     const uint64_t taken = std::min(rows, run.rows);
@@ -77,7 +72,6 @@ std::string PlacesRecorder::Take(uint64_t rows) {
     run.rows -= taken;
     if (rows > 0) runs_.pop_front();
   }
-  return text;
 }
 
 bool AreRunsOf(std::string_view runs, uint64_t rows) {

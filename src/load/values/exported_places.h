@@ -20,8 +20,8 @@ class PlacesRecorder {
  public:
   // `places` are as in catalog/stored_places.h.
   void Add(duckdb::Vector& numbers, duckdb::Vector& places, duckdb::idx_t count);
-  // For the next file.
-  std::string Take(uint64_t rows);
+  // This appends the runs of the next rows to those of their file.
+  void Take(uint64_t rows, std::string& text);
 
  private:
   struct Run {

@@ -5,9 +5,11 @@
 #include <boost/multiprecision/cpp_int.hpp>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "embedded/jsonb.h"
+#include "load/support/names.h"
 #include "load/support/vector_leaves.h"
 #include "load/values/exact_cast.h"
 #include "load/values/julian.h"
@@ -41,9 +43,9 @@ bool IsPeriod(const LeafForm& leaf) {
 
 // Without a survey of the values.
 LogicalType UsualType(const LeafForm& leaf, const LogicalType& stored) {
+  if (leaf.kind == Kind::kTimeNanos) return LogicalType::TIME;
   if (leaf.zone == Zone::kStated || leaf.zone == Zone::kImplied) return LogicalType::TIMESTAMP_TZ;
   if (leaf.kind == Kind::kInt96) return LogicalType::TIMESTAMP;
-  if (leaf.kind == Kind::kTimeNanos) return LogicalType::TIME;
   if (leaf.kind == Kind::kMonths) return LogicalType::INTERVAL;
   if (leaf.kind == Kind::kPeriodOfSeconds && leaf.scale < duckdb::Interval::SECS_PER_DAY) return LogicalType::TIMESTAMP;
   if (IsPeriod(leaf)) return LogicalType::DATE;
@@ -176,6 +178,7 @@ class LeafReader {
       return type.IsTemporal() ? StartsOfPeriods(stored, count, leaf, type) : Cast(stored, count, type);
     if (leaf.kind == Kind::kInt128 || leaf.kind == Kind::kUint128) return WideIntegers(stored, count, leaf, type);
     if (leaf.kind == Kind::kWideDecimal) return Decimals(stored, count, leaf, type);
+    if (leaf.kind == Kind::kTimeInUtc || leaf.kind == Kind::kTimeNanos) return TimesOfDay(stored, count, leaf, type);
     return leaf.kind == Kind::kDate ? JulianDates(stored, count, type) : Times(stored, count, leaf, type);
   }
 
@@ -200,13 +203,16 @@ class LeafReader {
     fields.reserve(types.size());
     for (auto& [name, type] : types) {
       LogicalType place;
-      for (size_t i = 0; wanted.id() == LogicalTypeId::STRUCT && i < duckdb::StructType::GetChildCount(wanted); ++i) {
-        if (!duckdb::StringUtil::CIEquals(duckdb::StructType::GetChildName(wanted, i), name)) continue;
-        place = duckdb::StructType::GetChildType(wanted, i);
-      }
+      // The cast that follows matches only the case of ASCII letters.
+      if (const auto found = FindField(name, wanted))
+        std::tie(name, place) = duckdb::StructType::GetChildTypes(wanted)[*found];
       Read field = Any(*duckdb::StructVector::GetEntries(stored)[fields.size()], count, place);
       if (!field) return field;
       type = fields.emplace_back(*std::move(field)).GetType();
+    }
+    if (const duckdb::case_insensitive_set_t names(std::from_range, types | std::views::keys);
+        names.size() < types.size()) {
+      return std::unexpected("has two fields that differ only in letter case");
     }
     Vector result(LogicalType::STRUCT(std::move(types)), std::max<idx_t>(count, 1));
     for (size_t i = 0; i < fields.size(); ++i) duckdb::StructVector::GetEntries(result)[i]->Reference(fields[i]);
@@ -295,6 +301,23 @@ class LeafReader {
     return Cast(dates, count, type);
   }
 
+  // A time that states its zone never meets the context's casts between TIME and TIMETZ, which use the session's.
+  Read TimesOfDay(Vector& stored, idx_t count, const LeafForm& leaf, const LogicalType& type) {
+    const auto in_utc = [&](Vector times, const LogicalType& to) {
+      Vector result(to, count);
+      duckdb::VectorOperations::DefaultCast(times, result, count);
+      return result;
+    };
+    if (leaf.kind == Kind::kTimeInUtc) {
+      if (type.id() != LogicalTypeId::TIME && type.id() != LogicalTypeId::TIME_NS) return Cast(stored, count, type);
+      Vector clocks = in_utc(stored, LogicalType::TIME);
+      return Cast(clocks, count, type);
+    }
+    const LeafForm clock{leaf.kind};
+    if (leaf.zone == Zone::kNone || type != LogicalType::TIME_TZ) return Times(stored, count, clock, type);
+    return Times(stored, count, clock, LogicalType::TIME).transform([&](Vector own) { return in_utc(own, type); });
+  }
+
   Read Times(Vector& stored, idx_t count, const LeafForm& leaf, const LogicalType& type) {
     const bool needs_zone = leaf.kind == Kind::kNanos && leaf.zone != Zone::kNone;
     if (!needs_zone && !leaf.is_julian && type == stored.GetType() && leaf.kind != Kind::kInt96) {
@@ -356,9 +379,8 @@ size_t CountPlaced(const LogicalType& given, const LogicalType& place) {
   if (given.id() != LogicalTypeId::STRUCT) return given.IsNested() == place.IsNested() ? 1 : 0;
   size_t placed = 0;
   for (const auto& [name, type] : duckdb::StructType::GetChildTypes(given)) {
-    for (const auto& [wanted_name, wanted] : duckdb::StructType::GetChildTypes(place)) {
-      if (duckdb::StringUtil::CIEquals(name, wanted_name)) placed += CountPlaced(type, wanted);
-    }
+    if (const auto found = FindField(name, place))
+      placed += CountPlaced(type, duckdb::StructType::GetChildType(place, *found));
   }
   return placed;
 }
@@ -371,9 +393,7 @@ bool IsWantedAsItsField(const LogicalType& element, const LogicalType& place) {
   if (place.id() != LogicalTypeId::STRUCT)
     return place.id() != LogicalTypeId::INVALID && !place.IsJSONType() && !embedded::IsJsonb(place);
   if (CountPlaced(StructType::GetChildType(element, 0), place) > CountPlaced(element, place)) return true;
-  return std::ranges::none_of(StructType::GetChildTypes(place), [&](const auto& field) {
-    return duckdb::StringUtil::CIEquals(field.first, StructType::GetChildName(element, 0));
-  });
+  return !FindField(StructType::GetChildName(element, 0), place);
 }
 
 Read ReadLeaves(duckdb::ClientContext& context, Vector& stored, idx_t count, const ValueForm& form,

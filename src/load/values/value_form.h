@@ -15,6 +15,7 @@ struct LeafForm {
     kMicros,
     kNanos,
     kInt96,
+    kTimeInUtc,
     kTimeNanos,
     kDuration,
     kWideDecimal,

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/error.h"
 #include "embedded/instance.h"
 #include "load/values/exported_places.h"
 #include "load/write/library_encoder.h"
@@ -12,6 +13,10 @@ namespace {
 
 constexpr size_t kEncoderThreads = 4;
 constexpr uint64_t kMostEncodingBytes = 2 * kRowGroupBytes;
+// Every reader parses a footer whole, and several refuse one of 100 MB. A part ends once its runs of places have the
+// first size, and a single file is refused past the second.
+constexpr size_t kPlacesBytesOfPart = 4 << 20;
+constexpr size_t kMostPlacesBytes = 64 << 20;
 // Far above what the rows in flight take. The node's own limit is the one that binds.
 constexpr uint64_t kInstanceBytes = 1ULL << 50;
 
@@ -64,7 +69,18 @@ class Exporter {
     writer_->FlushRowGroup(group.pages);
     file_.rows += group.rows;
     for (size_t i = 0; i < summaries_.size(); ++i) summaries_[i].Merge(group.summaries[i]);
-    if (writer_->FileSize() >= files_.bytes_each) EndFile();
+    size_t places_bytes = 0;
+    for (auto& [column, recorder] : places_) {
+      recorder.Take(group.rows, runs_of_file_[column]);
+      places_bytes += runs_of_file_[column].size();
+    }
+    const bool has_parts = files_.bytes_each != UINT64_MAX;
+    if (writer_->FileSize() >= files_.bytes_each || (has_parts && places_bytes >= kPlacesBytesOfPart)) return EndFile();
+    if (places_bytes > kMostPlacesBytes) {
+      throw Error(sqlstate::kLimitExceeded,
+                  "one Parquet file cannot note the trailing zeros of so many numerics; export to a folder, or cast "
+                  "them to numeric(p, s)");
+    }
   }
 
   void BeginFile() {
@@ -74,7 +90,7 @@ class Exporter {
   }
 
   void EndFile() {
-    for (auto& [column, recorder] : places_) writer_->AddKeyValue(PlacesKey(column), recorder.Take(file_.rows));
+    for (const auto& [column, runs] : std::exchange(runs_of_file_, {})) writer_->AddKeyValue(PlacesKey(column), runs);
     std::exchange(writer_, nullptr)->Finalize();
     files_.take(file_);
   }
@@ -87,7 +103,8 @@ class Exporter {
   size_t files_begun_ = 0;
   ExportedFile file_;
   std::vector<ColumnSummary> summaries_;
-  std::map<size_t, PlacesRecorder> places_;  // By column.
+  std::map<size_t, PlacesRecorder> places_;  // Both are by column.
+  std::map<size_t, std::string> runs_of_file_;
   std::unique_ptr<duckdb::ParquetWriter> writer_;
   RowGroupLine groups_;
 };

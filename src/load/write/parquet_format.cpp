@@ -76,6 +76,8 @@ LogicalType StoredType(const LogicalType& type, Readers readers) {
 
 duckdb::ChildFieldIDs FieldIdsOf(const std::vector<catalog::pb::Column>& columns, Readers readers) {
   duckdb::ChildFieldIDs fields;
+  // A table that adopts the file would take them for IDs of its own.
+  if (readers == Readers::kOthers) return fields;
   int32_t last_id = 0;
   for (const catalog::pb::Column& column : columns) {
     fields.ids->emplace(column.name(), duckdb::FieldID(static_cast<int32_t>(column.id())));

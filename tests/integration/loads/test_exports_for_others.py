@@ -132,3 +132,20 @@ def test_no_wildcard_loads_the_parts_of_an_unfinished_iceberg_export(db, lake, f
             lake.delete(key)
     for pattern in ["**", "**/*.parquet", "t/**", "t/d*/*", "t/data/*", "t/data/part-*"]:
         assert sqlstate(db, f"COPY back FROM 's3://lake/{folder}{pattern}' (ONLY_NEW)") == "55000", pattern
+
+
+@pytest.mark.parametrize("name", ["", "one.parquet"])
+def test_numerics_keep_their_zeros_however_often_those_change(db, lake, folder, name):
+    db.execute("""INSERT INTO t SELECT i, 1, (CASE i % 3 WHEN 0 THEN '1.50' WHEN 1 THEN '2.5' ELSE '3.000' END)::numeric
+                  FROM generate_series(1, 1500000) i""")
+    db.execute(f"COPY t TO 's3://lake/{folder}{name}' (FORMAT parquet); COPY back FROM 's3://lake/{folder}{name}'")
+    assert rows(db, "(SELECT id % 3, price::TEXT, count(*) FROM back GROUP BY ALL)") == [
+        (rest, text, 500_000) for rest, text in enumerate(["1.50", "2.5", "3.000"])
+    ]
+    assert sum(key.endswith(".parquet") for key in lake.list(folder)) == (1 if name else 2)
+
+
+def test_a_plain_export_has_no_field_ids(db, lake, folder):
+    db.execute(f"COPY t TO 's3://lake/{folder}t.parquet'")
+    schema = pq.read_schema(io.BytesIO(lake.request("GET", f"{folder}t.parquet")))
+    assert [field.metadata for field in schema] == [None] * 3

@@ -1,5 +1,8 @@
 """Names and values that a reader could take for something else."""
 
+from datetime import time
+from decimal import Decimal
+
 import pyarrow as pa
 import pytest
 
@@ -49,3 +52,53 @@ def test_a_json_number_does_not_become_true(loads, number):
     loads.create("(flag BOOLEAN)")
     loads.load(loads.parquet({"flag": pa.array(["true", "0", "1"], pa.json_())}))
     assert "row 2" in loads.refusal(loads.parquet({"flag": pa.array(["true", number], pa.json_())}))
+
+
+@pytest.mark.parametrize("column", ["STRUCT(qty INT, price INT)", "STRUCT(qty INT, price INT)[]", "TEXT", "JSON"])
+@pytest.mark.parametrize("value", [{"": 1, "qty": 2}, {"qty": 2, "": 1}])
+def test_a_field_without_a_name_fills_no_other(loads, column, value):
+    loads.create(f"(line {column})")
+    assert "row 2" in loads.refusal(loads.parquet({"line": [None, [value] if column.endswith("]") else value]}))
+
+
+def test_fields_match_in_any_letter_case(loads):
+    loads.create('("änderung" STRUCT("é" INT, b STRUCT("ü" INT)[]))')
+    assert not loads.load(loads.parquet({"Änderung": [{"B": [{"Ü": 2}], "É": 1}]}))
+    assert loads.cluster.sql(f'SELECT ("änderung")."é", ("änderung").b[1]."ü" FROM {loads.table}') == [(1, 2)]
+    assert "letter case" in loads.refusal(loads.parquet({"Änderung": [{"é": 2, "É": 1}]}))
+
+
+def test_an_empty_bit_string_does_not_become_null(loads):
+    loads.create("(id INT, bits VARBIT)")
+    loads.load(loads.csv("id,bits / 1, / 2,01"))
+    assert "line 2" in loads.refusal(loads.csv('id,bits / 3,""'))
+
+
+@pytest.mark.parametrize("zone", ["UTC", "America/New_York"])
+@pytest.mark.parametrize("unit", ["ms", "us", "ns"])
+@pytest.mark.parametrize(("column", "text"), [("TIME", "10:00:00"), ("TIMETZ", "10:00:00+00")])
+def test_a_time_of_day_in_utc_loads_alike_in_every_zone(loads, zone, unit, column, text):
+    kind = pa.time32(unit) if unit == "ms" else pa.time64(unit)
+    columns = {"one": pa.array([time(10)], kind), "many": pa.array([[time(10)]], pa.list_(kind))}
+    loads.create(f"(one {column}, many {column}[])")
+    loads.load(loads.parquet(columns, write_time_adjusted_to_utc=True), zone=zone)
+    assert loads.cluster.sql(f"SELECT one::TEXT, many[1]::TEXT FROM {loads.table}") == [(text, text)]
+
+
+def wide_decimals(numbers, kind):
+    return pa.array(map(Decimal, numbers), pa.decimal128(38, 0)).view(kind)
+
+
+@pytest.mark.parametrize(
+    ("column", "values"),
+    [
+        ("TIME", pa.array([0, 10**12]).view(pa.time64("us"))),
+        ("TIME", pa.array([0, -1]).view(pa.time64("us"))),
+        ("TIME", pa.array([0, -1000]).view(pa.time64("ns"))),
+        ("NUMERIC(5, 0)", wide_decimals([99999, 123456], pa.decimal128(5, 0))),
+        ("NUMERIC(20, 0)", wide_decimals([1 - 10**20, -(10**20)], pa.decimal128(20, 0))),
+    ],
+)
+def test_no_value_is_stored_that_its_type_cannot_hold(loads, column, values):
+    loads.create(f"(v {column})")
+    assert "row 2" in loads.refusal(loads.parquet({"v": values}))

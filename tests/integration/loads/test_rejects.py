@@ -3,6 +3,7 @@
 import json
 import random
 
+import pyarrow as pa
 import pytest
 
 from tests.support.sessions import sqlstate
@@ -135,3 +136,21 @@ def test_an_element_that_is_too_long_is_set_aside(loads):
     ]
     assert [(file, line) for file, line, _ in load(loads, *files)] == [(file.name, 2) for file in files]
     assert loads.cluster.sql(f"SELECT codes FROM {loads.table}") == [(["ab"],)] * 3
+
+
+def test_a_parquet_map_with_a_repeated_key_is_set_aside(loads):
+    loads.create("(n INT, maps MAP(TEXT, INT)[])")
+    maps = pa.array([[[("a", 1)]], [[("a", 1), ("a", 2)]], None], pa.list_(pa.map_(pa.string(), pa.int32())))
+    [(_, line, content)] = load(loads, loads.parquet({"n": [1, 2, 3], "maps": maps}))
+    assert (line, json.loads(content)) == (2, {"n": "2", "maps": "[{a=1, a=2}]"})
+    assert loads.cluster.sql(f"SELECT n FROM {loads.table} ORDER BY n") == [(1,), (3,)]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 7095")
+@pytest.mark.parametrize(
+    ("column", "values"),
+    [("JSON", pa.array(["1", "{"], pa.json_())), ("TIMESTAMP", pa.array([0, 2**62], pa.timestamp("ms")))],
+)
+def test_a_parquet_value_that_the_reader_refuses_is_set_aside(loads, column, values):
+    loads.create(f"(v {column})")
+    assert [line for _, line, _ in load(loads, loads.parquet({"v": values}))] == [2]
