@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/files/table_files.h"
 #include "catalog/snapshot.h"
 
 namespace varve::sql {
@@ -27,6 +28,12 @@ class WatchedContent {
 inline std::shared_ptr<const catalog::Table> Unwatched(const std::shared_ptr<const catalog::Table>& table) {
   const auto* watched = dynamic_cast<const WatchedContent*>(table.get());
   return watched != nullptr ? watched->unwatched() : table;
+}
+
+// A guess lists files through this. A table that is being changed would note its condition as one that the change
+// reads.
+inline std::shared_ptr<const catalog::Table> FilesForGuesses(const std::shared_ptr<const catalog::Table>& table) {
+  return catalog::MakeTable({table, &table->definition()}, Unwatched(table)->files());
 }
 
 }  // namespace varve::sql

@@ -350,7 +350,7 @@ uint64_t EstimateValuesInTable(duckdb::LogicalGet& scan, ColumnBinding column) {
   const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
   if (!data.table || index.IsVirtualColumn()) return 0;
   const catalog::ColumnId id = data.scan.columns(static_cast<int>(index.GetPrimaryIndex())).id();
-  const auto table = Unwatched(data.table);
+  const auto table = FilesForGuesses(data.table);
   const uint64_t counted = table->Summarize(id).distinct_count();
   // The scan may list only small files, so some of the table's first ones show how large a full one is.
   constexpr uint64_t kFilesTried = 8;

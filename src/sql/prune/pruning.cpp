@@ -213,7 +213,7 @@ class Translator {
     const uint64_t most = std::clamp(table_->row_count() / kRowsPerTriedValue, kAlwaysTriedValues, kMostTriedValues);
     if (std::cmp_greater(domain.high - domain.low, most)) return {};
     const std::string middle = KeyOf(std::midpoint(domain.low, domain.high));
-    if (2 * Unwatched(table_)->Count(Between(column, middle, middle)).files > table_->file_count()) return {};
+    if (2 * FilesForGuesses(table_)->Count(Between(column, middle, middle)).files > table_->file_count()) return {};
     const auto passing = TryEachValue(*connection_, condition, domain);
     if (!passing) return {};
     return AnyOf({OrOutside(*variable, AmongIntegers(column, *passing, table_->file_count())),

@@ -157,3 +157,32 @@ def test_a_commit_succeeds_just_if_its_read_would_now_give_the_same_rows(cluster
             outcomes.append(cluster.sql(read) != seen)
             commit(db, conflicts=outcomes[-1])
     assert 5 < sum(outcomes) < 25
+
+
+def test_a_guess_of_the_planner_is_no_read(cluster):
+    """From 2 million rows on, it asks how many values the key has."""
+    rows = "SELECT DATE '{}' AS day, md5(i::text)::uuid AS id FROM generate_series({}, {}) i"
+    cluster.sql(f"CREATE TABLE days AS {rows.format('2026-01-01', 1, 2_100_000)}")
+    cluster.sql(f"CREATE TABLE voided AS {rows.format('2026-01-01', 1, 500)}")
+    with cluster.connect() as db:
+        db.execute("BEGIN; DELETE FROM days WHERE day = '2026-01-01' AND id IN (SELECT id FROM voided)")
+        cluster.sql(f"INSERT INTO days {rows.format('2026-06-01', 10**7, 10**7 + 999)}")
+        db.execute("COMMIT")
+    assert cluster.sql("SELECT count(*) FROM days") == [(2_100_500,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure, reason="bug 7100")
+@pytest.mark.parametrize(
+    "work",
+    [
+        "DELETE FROM {t} WHERE id IN (SELECT md5(i::VARCHAR)::UUID FROM range(1000, 3000) r(i))",
+        "DELETE FROM {t} WHERE long = repeat('x', 70) || '3'",
+        "SELECT count(*) FROM {t} JOIN {other} o USING (id) WHERE o.n < 10; INSERT INTO {t} (n) VALUES (-1)",
+    ],
+    ids=["many joined keys", "a long key", "the keys of a query's join"],
+)
+def test_other_rows_do_not_conflict_however_the_keys_are_given(cluster, tables, work):
+    with cluster.connect() as db:
+        db.execute("BEGIN; " + work.format(t=tables[0], other=tables[1]))
+        cluster.sql(f"INSERT INTO {tables[0]} {OTHERS}")
+        db.execute("COMMIT")
