@@ -238,7 +238,7 @@ def test_text_for_a_struct_gives_each_field_once(loads, text):
 def test_a_map_with_a_repeated_key_is_refused(loads):
     loads.create("(l MAP(TEXT, INT)[])")
     maps = pa.array([[[("a", 1)]], [[("a", 1), ("a", 2)]]], pa.list_(pa.map_(pa.string(), pa.int32())))
-    assert "in.parquet: Map keys must be unique" in loads.refusal(loads.parquet({"l": maps}))
+    assert 'row 2, column "l": "[{a=1, a=2}]" does not fit' in loads.refusal(loads.parquet({"l": maps}))
 
 
 def test_a_notice_names_a_column_that_a_file_lacks(loads):
