@@ -118,7 +118,16 @@ class Quota:
         self.block = block
         self.lake, self.refusal, self.sizes, self.limit, self.lock = lake, refusal, {}, float("inf"), threading.Lock()
 
+    def await_reserve(self):
+        """A new database writes it after it has begun to serve. An earlier limit would keep it short for good."""
+        wait_until(lambda: len(self.lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+
     def fill(self):
+        if self.limit == float("inf"):
+            self.await_reserve()
+        self.fill_at_once()
+
+    def fill_at_once(self):
         with self.lock:
             self.limit = sum(self.sizes.values())
 
@@ -275,13 +284,13 @@ def start_with_a_large_table(lake, make_cluster, block=1, kind=Quota):
     options = lake.cluster_options() | {"store": "s3://lake/database", "workers": 1, "gc_interval": "1s"}
     cluster = make_cluster(lease_timeout="5s", **options)
     cluster.sql("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
+    quota.await_reserve()
     return cluster, quota, options
 
 
 def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cluster):
     """As on MinIO's disk. The large block stands for a long wait."""
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=32 << 10)
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == 17, "the whole reserve")
     fill(cluster, quota)
     at_refusal = slots(quota)
     come_to_rest(quota)
@@ -482,7 +491,6 @@ def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluste
     cluster.sql("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
     cluster.sql("CREATE USER ada PASSWORD 'p'")
     large = files(lake)
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     come_to_rest(quota)
     quota.fill()  # Stands for a long wait.
@@ -532,7 +540,6 @@ def fill_beside_a_clone(lake, make_cluster, retention):
     with cluster.connect() as db:
         db.execute("CREATE TABLE twin CLONE large")
         version = commit(db, f"ALTER TABLE twin SET (retention = '{retention}')")
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     return cluster, quota, f"SELECT count(*) FROM twin AT (VERSION => {version})"
 
@@ -575,7 +582,7 @@ def test_a_store_with_the_reserve_of_0_3_0_has_the_shares_that_fit(lake, make_cl
     for key in lake.bucket.list("database/meta/reserve-"):
         lake.bucket.delete(key)
     quota.sizes = {key: size for key, size in quota.sizes.items() if "/meta/reserve-" not in key}
-    quota.fill()
+    quota.fill_at_once()
     quota.limit += free_mb << 20
     db = cluster.up().connect()
     if free_mb:
@@ -595,7 +602,6 @@ def test_a_dropped_table_can_be_freed_in_the_last_share(lake, make_cluster):
     db.execute("CREATE SCHEMA shop; CREATE TABLE shop.sales AS SELECT 1")
     (sales,) = files(lake) - others
     db.execute("DROP SCHEMA shop CASCADE; CREATE OR REPLACE TABLE stock (n INT)")
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     take_the_reserve(lake, cluster, quota, FOR_FREEING)
     assert sqlstate(db, "CREATE SCHEMA other") == "53100"
@@ -614,7 +620,6 @@ def test_vacuum_frees_a_dropped_table_in_the_last_share(lake, make_cluster):
     cluster.sql("CREATE TABLE sales AS SELECT 1")
     (sales,) = files(lake) - others
     cluster.sql("DROP TABLE sales")
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     take_the_reserve(lake, cluster, quota, FOR_FREEING)
     cluster.sql("VACUUM sales RETAIN 0 HOURS")
@@ -625,7 +630,6 @@ def test_access_can_be_ended_after_many_new_schemas(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=16 << 10)
     db = cluster.connect()
     db.execute("CREATE USER ada PASSWORD 'p'")
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     quota.fill()
     numbers = itertools.count()
@@ -672,7 +676,6 @@ def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluste
     db = cluster.connect()
     db.execute("CREATE SCHEMA shop; CREATE TABLE shop.sales AS SELECT 1")
     db.execute("CREATE USER ada PASSWORD 'p'; CREATE ROLE staff; GRANT staff TO ada; GRANT READ ON large TO ada")
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     take_the_reserve(lake, cluster, quota, FOR_DROPS)
     for statement in ["DROP SCHEMA shop CASCADE", "CREATE SCHEMA shop", "UNDROP TABLE shop.sales"]:
@@ -689,7 +692,6 @@ def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluste
 def test_a_drop_frees_a_store_after_many_new_schemas(lake, make_cluster, block):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=block)
     large = files(lake)
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     with cluster.connect() as db:
         for number in range(100):
@@ -704,7 +706,6 @@ def test_a_drop_frees_a_store_after_many_drops_that_free_nothing(lake, make_clus
     large = files(lake)
     tables = [f"job_{number}" for number in range(200)]
     cluster.sql(";".join(f"CREATE TABLE {table} (n INT)" for table in tables))
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     with cluster.connect() as db:
         for table in tables:
@@ -724,7 +725,7 @@ class FullAtALargeSlot(Quota):
     def __call__(self, request):
         if self.is_armed and "/meta/log/" in request.path and len(request.body) > 1 << 20:
             self.is_armed = False
-            self.fill()
+            self.fill_at_once()
         return super().__call__(request)
 
 
@@ -795,7 +796,6 @@ def test_a_drop_waits_for_added_room_once_changes_of_retention_have_used_the_las
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=64 << 10)
     large = files(lake)
     cluster.sql("CREATE TABLE other (n INT)")
-    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     take_the_reserve(lake, cluster, quota, FOR_FREEING)
     with cluster.connect() as db:
