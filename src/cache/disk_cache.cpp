@@ -11,6 +11,7 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "base/fallback.h"
 #include "cache/entry_name.h"
 
 namespace varve::cache {
@@ -62,6 +63,12 @@ StoredSpan SpanToRead(const StoredEntry& entry, Portion portion, const std::opti
 }
 
 uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
+
+// Readers ask for the empty name to mean that a chunk has no form, so it must never stand for any bytes.
+bool MayKeep(std::string_view name) {
+  if (name.empty()) NoteUnexpectedFallback("the cache was given an entry without a name");
+  return !name.empty();
+}
 
 }  // namespace
 
@@ -427,7 +434,8 @@ uint64_t DiskCache::disk_bytes() const {
 
 void DiskCache::Restore() try {
   for (auto& [name, entry] : folder_.List()) {
-    if (on_disk_.Find(name) != nullptr || !on_disk_.Admits(entry->stored_bytes)) {
+    // Release 0.5.0 could store an entry without a name.
+    if (name.empty() || on_disk_.Find(name) != nullptr || !on_disk_.Admits(entry->stored_bytes)) {
       folder_.Remove(*entry);
     } else {
       on_disk_.Insert(std::move(name), entry->DiskBytes(), entry, {.uses = Heat::kHotUses});
@@ -441,7 +449,7 @@ void DiskCache::Restore() try {
 void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat) {
   const memory::WorkingFor shared(memory::kNobody);
   const uint64_t bytes = chunk.bytes.size() + kMemoryOverheadPerEntry;
-  if (!in_memory_.Admits(bytes)) return;
+  if (!MayKeep(name) || !in_memory_.Admits(bytes)) return;
   std::vector<Chunk> freed_after_unlocking;
   const std::lock_guard lock(mutex_);
   if (in_memory_.Find(name) != nullptr) return;
@@ -463,6 +471,7 @@ std::vector<Chunk> DiskCache::ShrinkMemory(uint64_t limit) {
 
 StoredEntryPtr DiskCache::ListOnDisk(std::string_view name, EntryBlocks blocks, Heat heat) try {
   VARVE_CHECK(name.size() <= kMaxNameBytes);
+  if (!MayKeep(name)) return nullptr;
   const uint64_t reachable = SubtractOrZero(disk_bytes() + folder_.FreeBytes(), options_.spare_disk_bytes);
   const uint64_t room = std::min(options_.capacity_bytes, reachable);
   StoredEntryPtr entry = folder_.Take(std::move(blocks));

@@ -218,7 +218,7 @@ bool FindForm(const ScanColumn& column, size_t position, const Footer& footer, c
     plan.chunks.push_back({unit.file.id(), chunk.range});
   }
   if (!columns::HasScanReadyForm(column.type)) return false;
-  std::string& form = plan.chunks.back().form = FormName(column, unit, plan.order);
+  std::string& form = plan.chunks[*step.first_chunk].form = FormName(column, unit, plan.order);
   step.is_reordered = plan.order && cache.Contains(form);
   if (plan.order && !step.is_reordered) form = FormName(column, unit, nullptr);
   return step.form || step.is_reordered;

@@ -4,6 +4,10 @@ import re
 from collections import Counter
 from contextlib import contextmanager
 
+# These go into a cluster's environment. See docs/inside/testing.md.
+CHECK_EACH_STEP = {"VARVE_TEST_CHECK_STATES": "each_step"}
+SHORT_HASHES = {"VARVE_TEST_HASH_BITS": "4"}
+
 
 def explain(db, query):
     return "\n".join(line for (line,) in db.execute("EXPLAIN " + query))

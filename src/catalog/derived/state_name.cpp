@@ -6,21 +6,6 @@
 #include "catalog/files/table_files.h"
 
 namespace varve::catalog {
-namespace {
-
-const DerivedPart* Furthest(const DerivedSet& set, const auto& qualifies) {
-  const auto progress = [](const DerivedPart& part) {
-    return std::pair(part.stored.state().as_of(), part.stored.state().through());
-  };
-  const DerivedPart* best = nullptr;
-  for (const auto& part : set.parts | std::views::values | std::views::reverse) {
-    if (part->stored.has_state() && (!best || progress(*part) > progress(*best)) && qualifies(part->stored.state()))
-      best = part.get();
-  }
-  return best;
-}
-
-}  // namespace
 
 Version ContentVersion(const Table& table) {
   const TableFiles& files = table.files();
@@ -44,12 +29,15 @@ bool Serves(const pb::StateName& state, const Table& table, const FindLookedUp& 
          });
 }
 
-const DerivedPart* ServingState(const DerivedSet& set, const Table& table, const FindLookedUp& find) {
-  return Furthest(set, [&](const pb::StateName& state) { return Serves(state, table, find); });
-}
-
-const DerivedPart* LatestState(const DerivedSet& set, TableId table) {
-  return Furthest(set, [&](const pb::StateName& state) { return state.table_id() == table; });
+const DerivedPart* FurthestState(const DerivedSet& set, const std::function<bool(const DerivedPart&)>& qualifies) {
+  const auto progress = [](const DerivedPart& part) {
+    return std::pair(part.stored.state().as_of(), part.stored.state().through());
+  };
+  const DerivedPart* best = nullptr;
+  for (const auto& part : set.parts | std::views::values | std::views::reverse) {
+    if (part->stored.has_state() && (!best || progress(*part) > progress(*best)) && qualifies(*part)) best = part.get();
+  }
+  return best;
 }
 
 }  // namespace varve::catalog

@@ -31,9 +31,7 @@ bool IsNamedBy(const pb::StateName::LookedUp& name, const Table& table);
 // Whether the state's cells and its tail together stand for the table's rows. No uncommitted table is ever served.
 bool Serves(const pb::StateName& state, const Table& table, const FindLookedUp& find);
 
-// Returns the serving state with the shortest tail, or null. The set must outlive it.
-const DerivedPart* ServingState(const DerivedSet& set, const Table& table, const FindLookedUp& find);
-// Returns the table's state that has come furthest, whether or not it serves now. Null if the table has none.
-const DerivedPart* LatestState(const DerivedSet& set, TableId table);
+// Returns the state that has come furthest of those that qualify, or null. The set must outlive it.
+const DerivedPart* FurthestState(const DerivedSet& set, const std::function<bool(const DerivedPart&)>& qualifies);
 
 }  // namespace varve::catalog

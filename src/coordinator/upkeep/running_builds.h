@@ -17,7 +17,8 @@ namespace varve::coordinator {
 // them. Thread-safe.
 class RunningBuilds {
  public:
-  using Keys = std::set<BuildFailures::Job>;
+  // Each is a set with one of its sources, or with BuildFailures::kWholeSet.
+  using Keys = std::set<std::pair<catalog::DefinitionId, catalog::FileId>>;
 
   explicit RunningBuilds(size_t most) : threads_(std::in_place, most) {}
 

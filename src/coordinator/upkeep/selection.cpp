@@ -2,11 +2,11 @@
 
 #include <cmath>
 
-#include "catalog/derived/state_name.h"
 #include "coordinator/upkeep/indexes.h"
 #include "coordinator/upkeep/table_plan.h"
 #include "coordinator/upkeep/visit.h"
 #include "sql/derived/copy_order.h"
+#include "sql/summary/states.h"
 
 namespace varve::coordinator {
 namespace {
@@ -53,8 +53,7 @@ std::map<catalog::DefinitionId, double> SharesOfTableCovered(const catalog::Tabl
   std::map<catalog::DefinitionId, double> shares;
   // A summary that has any state is at most a step behind.
   for (const auto& claim : registry.ClaimsOf(table.definition().id)) {
-    if (catalog::LatestState(*registry.sets().at(claim.definition), table.definition().id))
-      shares[claim.definition] = 1;
+    if (sql::LatestState(*registry.sets().at(claim.definition), table.definition().id)) shares[claim.definition] = 1;
   }
   for (const catalog::LiveFile& live : table.Prune({})) {
     for (const auto& claim : registry.ClaimsOf(table.definition().id)) {

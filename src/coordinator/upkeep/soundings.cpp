@@ -26,8 +26,11 @@ constexpr size_t kMostLookUpsAtOnce = 4;
 constexpr Duration kLongestUse = 1h;
 constexpr Duration kLongestIdleness = 10min;
 constexpr size_t kMostSoundedTables = 6;
-// No ClassMap::Entry::found is negative.
+// No CodeOfClass is negative.
 constexpr int64_t kNotFound = -1;
+
+// A sample only estimates, so it may take two classes for one, or two values.
+int64_t CodeOfClass(const sql::ClassMap::Entry& entry) { return static_cast<int64_t>(entry.found[0] >> 1); }
 
 sql::SummaryKey WithoutLookUps(const sql::SummaryKey& key) {
   return key.look_ups().empty() ? key : WholeKey(key.column_id());
@@ -135,10 +138,11 @@ std::optional<Sounding::Found> Sounding::LookUp(const sql::SummaryKey& key, cons
   if (!classes || !classes->IsUnique()) return std::nullopt;
   std::vector<int64_t> codes;
   for (const int64_t member : sample_.CodesOf(MembersOf(key))) {
-    const auto entry = std::ranges::lower_bound(classes->entries, member, {}, &sql::ClassMap::Entry::member);
-    codes.push_back(entry != classes->entries.end() && entry->member == member ? entry->found : kNotFound);
+    const auto entry =
+        std::ranges::lower_bound(classes->entries, sql::ClassMap::Member{member}, {}, &sql::ClassMap::Entry::member);
+    codes.push_back(entry != classes->entries.end() && entry->member.code == member ? CodeOfClass(*entry) : kNotFound);
   }
-  std::vector<int64_t> all(std::from_range, classes->entries | std::views::transform(&sql::ClassMap::Entry::found));
+  std::vector<int64_t> all(std::from_range, classes->entries | std::views::transform(CodeOfClass));
   std::ranges::sort(all);
   return Found{std::move(codes), all.size(), all.size() - std::ranges::unique(all).size()};
 }

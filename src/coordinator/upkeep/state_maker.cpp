@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/crypto.h"
 #include "base/in_parallel.h"
 #include "base/metrics.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
+#include "coordinator/upkeep/state_checker.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
@@ -181,14 +183,24 @@ Duration RunInTurn(const StateMaker::Room& room, uint64_t bytes, const Cancellat
   return query();
 }
 
-catalog::pb::DerivedPart StateOf(const catalog::DerivedSet& set, catalog::pb::StateName name,
-                                 const sql::pb::SummaryFacts& facts, const NewFiles& files) {
+catalog::pb::DerivedPart StateOf(const catalog::DerivedSet& set, catalog::pb::StateName name, uint64_t build_id,
+                                 sql::pb::SummaryFacts facts, const NewFiles& files) {
+  facts.set_build_id(build_id);
   catalog::pb::DerivedPart state;
   state.set_definition(set.id);
   *state.mutable_state() = std::move(name);
   state.set_facts(facts.SerializeAsString());
   state.mutable_files()->Assign(files.begin(), files.end());
   return state;
+}
+
+void CheckAllOf(const sql::SummaryTarget& target, const catalog::DerivedSet& set,
+                const catalog::pb::DerivedPart& made) {
+  const catalog::DerivedPart state(made);
+  for (const sql::CheckedPiece& piece : sql::PiecesToCheck(target.table(), sql::SummaryOf(set), made)) {
+    if (!IsRight(target, set, state, piece))
+      throw Error(sqlstate::kInternal, "internal error: a step's state differs from a fresh build");
+  }
 }
 
 }  // namespace
@@ -213,24 +225,29 @@ Duration StateMaker::Run(const std::function<void(const BuildTools&, const sql::
 StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const catalog::Table* held) {
   static metrics::Counter steps("summary_steps_total", "States of summaries that were made from an earlier one");
   const sql::pb::Summary& summary = sql::SummaryOf(start.set);
-  Made made = std::unexpected(Obstacle::kBlocked);
+  Made made = std::unexpected(Stop{Obstacle::kNeedsBuild});
   Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
     auto name = target.NameFor(summary, &start.state.stored.state());
-    if (!name) return;
-    made = std::unexpected(Obstacle::kNeedsBuild);
+    if (!name) {
+      made = std::unexpected(Stop{Obstacle::kBlocked, name.error()});
+      return;
+    }
     const auto basis = sql::StepBasis::Of(target, {summary, start.state}, round_, held);
     if (!basis) return;
     std::optional<Stepped> stepped = TakeSmallStep(tools, *basis, folding, pace_);
     if (!stepped && start.can_stop && basis->IsMixed()) {
-      made = std::unexpected(Obstacle::kTooFar);
+      made = std::unexpected(Stop{Obstacle::kTooFar});
       return;
     }
     if (!stepped) stepped = TakeStep(tools, *basis, folding, pace_);
     if (!stepped) return;
-    made = StateOf(start.set, *std::move(name), stepped->facts, stepped->files);
+    const uint64_t build_id = sql::FactsOf(start.state).build_id();
+    made = StateOf(start.set, *std::move(name), build_id, stepped->facts, stepped->files);
+    if (ChecksEachStep()) CheckAllOf(target, start.set, *made);
     steps.Add();
   });
-  const bool builds_in_passing = !made && made.error() == Obstacle::kNeedsBuild && sql::IsOnePiece(*visit_.table);
+  const bool builds_in_passing =
+      !made && made.error().obstacle == Obstacle::kNeedsBuild && sql::IsOnePiece(*visit_.table);
   load::Turns own;
   return builds_in_passing ? Build(start.set, {own}) : made;
 }
@@ -245,7 +262,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
     if (&other.summary != &summary && catalog::HasRowsOf(other.state.stored.state(), *visit_.table))
       others.push_back(other);
   }
-  std::optional<catalog::pb::StateName> name;
+  std::expected<catalog::pb::StateName, std::string> name;
   sql::pb::SummaryFacts facts;
   const Instant began = Now();
   std::atomic<int64_t> facts_ms = 0;
@@ -270,7 +287,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
                 if (name) facts = sql::FindFacts(target, summary, others, unbuilt, run_jobs);
               }) /
               1ms;
-  if (!name) return std::unexpected(Obstacle::kBlocked);
+  if (!name) return std::unexpected(Stop{Obstacle::kBlocked, name.error()});
 
   std::vector<std::string> pieces = sql::PiecesOfBuild(*visit_.table, summary);
   std::vector<NewFiles> files(pieces.size());
@@ -297,7 +314,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
                  CellsIn(files | std::views::join | std::ranges::to<std::vector>()), (Now() - began) / 1ms,
                  cells_ms.load(), facts_ms.load());
   }
-  return StateOf(set, *std::move(name), facts, {std::from_range, files | std::views::join});
+  return StateOf(set, *std::move(name), RandomId() | 1, facts, {std::from_range, files | std::views::join});
 }
 
 }  // namespace varve::coordinator

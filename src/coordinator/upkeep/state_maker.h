@@ -18,7 +18,11 @@ class StateMaker {
     kNeedsBuild,  // No step leads there, and the table is too large to be built in passing.
     kTooFar,      // One step would cost far more than several that stop at versions in between.
   };
-  using Made = std::expected<catalog::pb::DerivedPart, Obstacle>;
+  struct Stop {
+    Obstacle obstacle;
+    std::string reason;  // This tells users why it is blocked.
+  };
+  using Made = std::expected<catalog::pb::DerivedPart, Stop>;
 
   // A summary, and the state to step from.
   struct Start {

@@ -14,6 +14,7 @@
 #include "catalog/state/state.h"
 #include "coordinator/upkeep/table_plan.h"
 #include "coordinator/write/bulk_load.h"
+#include "sql/summary/states.h"
 
 namespace varve::coordinator {
 namespace {
@@ -176,7 +177,7 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
     std::vector<StateMaker::Start> starts;
     for (const DerivedSet* set : registry->SetsFor(table->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
       // The registry may have states of later versions than the writer's own, from which no step leads back.
-      const auto find = is_newest ? StateToStepFrom : catalog::ServingState;
+      const auto find = is_newest ? StateToStepFrom : sql::ServingState;
       const auto* state = summaries.contains(set->id) ? find(*set, *committed, LookedUpIn(*base)) : nullptr;
       if (state == nullptr || planner_.IsDeadEnd(set->id, id, state->stored.id())) continue;
       // SummaryKeeper is at work on one that lags, and a second long step would only take its cores.

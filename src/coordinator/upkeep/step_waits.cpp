@@ -9,6 +9,7 @@
 #include "catalog/state/state.h"
 #include "coordinator/upkeep/summary_plan.h"
 #include "coordinator/upkeep/table_plan.h"
+#include "sql/summary/states.h"
 
 namespace varve::coordinator {
 namespace {
@@ -72,8 +73,8 @@ bool StepWaits::IsStepDue(const sql::Lag& lag) {
   const auto& sets = catalog.state().derived->sets();
   return table && std::ranges::any_of(lag.summaries, [&](catalog::DefinitionId id) {
            const auto set = sets.find(id);
-           if (set == sets.end() || catalog::ServingState(*set->second, *table, NewestLookedUp(catalog))) return false;
-           const catalog::DerivedPart* latest = catalog::LatestState(*set->second, lag.table);
+           if (set == sets.end() || sql::ServingState(*set->second, *table, NewestLookedUp(catalog))) return false;
+           const catalog::DerivedPart* latest = sql::LatestState(*set->second, lag.table);
            return latest != nullptr && turns_.IsExpected(id, lag.table, latest->stored.id(), Now());
          });
 }

@@ -123,11 +123,13 @@ struct SummaryKeeper::Builds {
 void SummaryKeeper::Start() {
   lanes_.emplace(kMostLanes);
   watcher_ = std::jthread(std::bind_front(&SummaryKeeper::Watch, this));
+  checking_ = std::jthread(std::bind_front(&SummaryKeeper::CheckStates, this));
 }
 
 void SummaryKeeper::Stop() {
   stopping_.Cancel(Error(sqlstate::kShutdown, "shutting down"));
   watcher_ = {};
+  checking_ = {};
   lanes_.reset();
   builds_.Stop();
 }
@@ -161,6 +163,16 @@ void SummaryKeeper::Watch(const std::stop_token& stop) {
   }
 }
 
+void SummaryKeeper::CheckStates(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, kLongestRest, [] { return false; });
+    const std::vector<TableId> tables = tables_;
+    lock.unlock();
+    InBackground([&] { checker_.CheckIfDue(tables, stopping_); });
+  }
+}
+
 void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
   const auto table = NewestOf(catalog, id);
   if (!table) return;
@@ -172,10 +184,13 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
   const RunningBuilds::Keys running = builds_.KeysOf(id);
   catalog::pb::DerivedChange drops;
   for (const DerivedSet* set : catalog.state().derived->SetsFor(table->definition(), kSummary)) {
-    const bool is_paused = with_.failures.IsPaused({set->id, BuildFailures::kWholeSet});
+    const bool is_paused = with_.failures.IsPaused({set->id, id});
     for (const catalog::PartId part :
          StatesToDrop(*set, id, catalog, is_paused || with_.planner.WasBlocked(set->id, id)))
       drops.add_drop_parts(part);
+    for (const auto& [part, state] : set->parts) {
+      if (checker_.IsCondemned(*state)) drops.add_drop_parts(part);
+    }
     if (is_paused) continue;
     const Need need = with_.planner.NeedOf(*set, *table, NewestLookedUp(catalog), catalog.version(), Now());
     const bool is_being_built = running.contains({set->id, BuildFailures::kWholeSet});
@@ -250,9 +265,9 @@ SummaryKeeper::TooFar SummaryKeeper::TryToStep(const Round& round, const Summari
   StateMaker maker(visit, way.pace, with_.class_maps, starts);
   InParallel(starts.size(), kMostStepsAtOnce, [&](size_t index, size_t) {
     const StateMaker::Start& start = starts[index];
-    Attempt(round, start.set, start.state.stored.id(), [&] {
+    Attempt(round, start.set, &start.state, [&] {
       StateMaker::Made made = maker.Step(start, way.folding, way.held);
-      if (!made && made.error() == StateMaker::Obstacle::kTooFar) {
+      if (!made && made.error().obstacle == StateMaker::Obstacle::kTooFar) {
         const std::lock_guard lock(mutex);
         too_far.summaries.insert(start.set.id);
         too_far.stops.insert_range(stops[index]);
@@ -332,7 +347,7 @@ void SummaryKeeper::Build(Builds& builds, const DerivedSet& set) {
       throw Error(sqlstate::kWriteConflict, "the table is being sorted first");
   };
   const auto build = [&] { return builds.maker.Build(set, builds.room, builds.unbuilt, yield_to_sort); };
-  if (Attempt(builds.round, set, 0, build)) {
+  if (Attempt(builds.round, set, nullptr, build)) {
     with_.pace.NoteBuild(builds.table(), set.id, began, Now());
     // A build can outlast the retention of the changes that came meanwhile. Only its own pin can then lead past them.
     // Steps that gave way to queries might never overtake the writes.
@@ -342,10 +357,11 @@ void SummaryKeeper::Build(Builds& builds, const DerivedSet& set) {
   if (builds.are_minor) with_.pace.Charge(began, builds.maker.work(), builds.round.visit.Threads());
 }
 
-bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::PartId from,
+bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, const catalog::DerivedPart* from,
                             const std::function<StateMaker::Made()>& make) {
   const Visit& visit = round.visit;
   const TableId table = visit.table->definition().id;
+  const catalog::PartId from_id = from != nullptr ? from->stored.id() : 0;
   try {
     StateMaker::Made made = make();
     const bool is_made = made.has_value();
@@ -354,18 +370,23 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
       *change.add_add_parts() = *std::move(made);
       CommitDerived(services_.meta, std::move(change), visit.cancel);
       with_.planner.NoteStepped(set.id, table);
-    } else if (visit.as_of || made.error() == StateMaker::Obstacle::kTooFar) {
+    } else if (visit.as_of || made.error().obstacle == StateMaker::Obstacle::kTooFar) {
       return false;  // A further step follows, which may pass what has stopped this one.
-    } else if (made.error() == StateMaker::Obstacle::kBlocked) {
+    } else if (made.error().obstacle == StateMaker::Obstacle::kBlocked) {
       with_.planner.NoteBlocked(set.id, table, visit.snapshot->version(), Now());
+      with_.failures.NoteObstacle({set.id, table}, LastPartOf(set, table), made.error().reason);
+      return false;
     } else {
-      with_.planner.NoteDeadEnd(set.id, table, from);
+      with_.planner.NoteDeadEnd(set.id, table, from_id);
     }
-    with_.failures.ForgetSet(set.id);
+    with_.failures.ForgetSet(set.id, table);
     return is_made;
   } catch (...) {
     const Error error = CurrentError();
     with_.damage.Note(error);
+    // A broken invariant may be the first sign of a mistake that an earlier step has stored.
+    const bool is_suspect = from != nullptr && error.code() == sqlstate::kInternal && !IsDamage(error);
+    if (is_suspect) InBackground([&] { checker_.Condemn(set, *from, visit.cancel); });
     if (visit.as_of) {
       visit.cancel.ThrowIfCanceled();
       NoteFallback("a summary's step to an earlier version", error, Expected::kFaultsAndRefusals);
@@ -373,9 +394,9 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
     }
     // A step reads old cells and earlier versions too. Those may be lost, or not suit the summary, though the present
     // rows do. So only the build that follows can fail an OPTIMIZE.
-    const bool is_dead_end =
-        from != 0 && (IsDamage(error) || (IsRefusal(error) && error.code() != sqlstate::kWriteConflict));
-    if (is_dead_end) with_.planner.NoteDeadEnd(set.id, table, from);
+    const bool is_dead_end = from != nullptr && (is_suspect || IsDamage(error) ||
+                                                 (IsRefusal(error) && error.code() != sqlstate::kWriteConflict));
+    if (is_dead_end) with_.planner.NoteDeadEnd(set.id, table, from_id);
     NoteFailure(with_.failures, visit, set, nullptr, round.IsDeclared(set) && !is_dead_end, error);
     return false;
   }

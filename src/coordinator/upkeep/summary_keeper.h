@@ -10,6 +10,7 @@
 #include "coordinator/upkeep/build_failures.h"
 #include "coordinator/upkeep/damage_reports.h"
 #include "coordinator/upkeep/running_builds.h"
+#include "coordinator/upkeep/state_checker.h"
 #include "coordinator/upkeep/state_maker.h"
 #include "coordinator/upkeep/upkeep_planner.h"
 
@@ -64,6 +65,7 @@ class SummaryKeeper {
   };
 
   void Watch(const std::stop_token& stop);
+  void CheckStates(const std::stop_token& stop);
   void Look(catalog::TableId table, const catalog::Catalog& catalog);
   // Runs `work` in the background, unless the lane is taken.
   void Begin(catalog::TableId table, Lane lane, std::function<void()> work);
@@ -81,14 +83,16 @@ class SummaryKeeper {
   // aged.
   void BeginBuilds(catalog::TableId table, std::vector<catalog::DefinitionId> wanted, bool are_minor);
   void Build(Builds& builds, const catalog::DerivedSet& set);
-  // Calls `make`, and commits the state or notes why there is none. Returns whether it has committed one.
-  bool Attempt(const Round& round, const catalog::DerivedSet& set, catalog::PartId from,
+  // Calls `make`, and commits the state or notes why there is none. Returns whether it has committed one. `from` is
+  // null for a build.
+  bool Attempt(const Round& round, const catalog::DerivedSet& set, const catalog::DerivedPart* from,
                const std::function<StateMaker::Made()>& make);
 
   const Services& services_;
   store::ObjectStore& store_;
   const Colleagues with_;
   Cancellation stopping_;
+  StateChecker checker_{services_, store_};
   OverloadPause tail_steps_;
   OverloadPause minor_builds_;
 
@@ -100,6 +104,7 @@ class SummaryKeeper {
   RunningBuilds builds_{kMostBuilds};
   std::optional<ThreadPool> lanes_;
   std::jthread watcher_;
+  std::jthread checking_;
 };
 
 }  // namespace varve::coordinator

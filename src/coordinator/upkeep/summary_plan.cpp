@@ -8,6 +8,7 @@
 #include "catalog/state/state.h"
 #include "coordinator/upkeep/table_plan.h"
 #include "sql/summary/regions.h"
+#include "sql/summary/states.h"
 
 namespace varve::coordinator {
 namespace {
@@ -123,10 +124,10 @@ std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding fold
 
 const DerivedPart* StateToStepFrom(const DerivedSet& set, const catalog::Table& table,
                                    const catalog::FindLookedUp& find) {
-  if (const DerivedPart* serving = catalog::ServingState(set, table, find)) return serving;
-  if (const DerivedPart* own = catalog::LatestState(set, table.definition().id)) return own;
+  if (const DerivedPart* serving = sql::ServingState(set, table, find)) return serving;
+  if (const DerivedPart* own = sql::LatestState(set, table.definition().id)) return own;
   for (const auto& part : set.parts | std::views::values | std::views::reverse) {
-    if (part->stored.has_state()) return part.get();
+    if (sql::IsReadable(*part)) return part.get();
   }
   return nullptr;
 }
@@ -136,13 +137,13 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
   const std::vector<catalog::TableId> claimants = catalog.state().derived->ClaimantsOf(set.id);
   // A slow step may commit after a writer's, so the state that came last need not be the one that serves.
   const auto newest = NewestOf(catalog, table);
-  const DerivedPart* latest = newest ? catalog::ServingState(set, *newest, NewestLookedUp(catalog)) : nullptr;
-  if (latest == nullptr) latest = catalog::LatestState(set, table);
+  const DerivedPart* latest = newest ? sql::ServingState(set, *newest, NewestLookedUp(catalog)) : nullptr;
+  if (latest == nullptr) latest = sql::LatestState(set, table);
   // Unrelated tables share a set if their summaries are alike, so the clone that needs a start may be any of them.
   // But a table that has tried in vain may never get a state, and ends the wait for all.
   const bool has_tried_in_vain = latest == nullptr && is_failing;
   const bool is_start_awaited = !has_tried_in_vain && std::ranges::any_of(claimants, [&](catalog::TableId claimant) {
-    return catalog::LatestState(set, claimant) == nullptr && NewestOf(catalog, claimant) != nullptr;
+    return sql::LatestState(set, claimant) == nullptr && NewestOf(catalog, claimant) != nullptr;
   });
   std::set<catalog::FileId> counted;
   const auto further_bytes = [&](const DerivedPart& state) {
@@ -157,7 +158,7 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
   const DerivedPart* successor = latest;
   for (size_t newer = 0; const auto& [id, part] : set.parts | std::views::reverse) {
     const catalog::pb::StateName& name = part->stored.state();
-    bool stays = part->stored.has_state() && ServesRetainedVersion(name, catalog);
+    bool stays = sql::IsReadable(*part) && ServesRetainedVersion(name, catalog);
     if (stays && name.table_id() != table) {
       // Another table's state is that one's to drop, unless it has let go. Even then a clone may start from it.
       stays =

@@ -17,7 +17,7 @@ inline constexpr double kGrowthOfBuiltShare = 1.1;
 
 // One part to build, with all that decides when.
 struct BuildTask {
-  BuildFailures::Job key() const { return {job.set->id, job.sources.front().id()}; }
+  BuildFailures::Job KeyFor(catalog::TableId table) const { return {job.set->id, table, job.sources.front().id()}; }
 
   BuildJob job;
   bool is_urgent = false;

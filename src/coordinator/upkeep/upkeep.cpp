@@ -10,6 +10,7 @@
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
 #include "sql/summary/definitions.h"
+#include "sql/summary/states.h"
 
 namespace varve::coordinator {
 namespace {
@@ -27,17 +28,11 @@ catalog::PartId PartIdOf(const catalog::DerivedSet& set, const DataFile& source)
   return part ? part->stored.id() : 0;
 }
 
-std::set<std::pair<catalog::FileId, catalog::PartId>> LiveSourcesWithParts(const catalog::Catalog& catalog,
-                                                                           catalog::DefinitionId set) {
-  const catalog::DerivedFiles& registry = *catalog.state().derived;
-  std::set<std::pair<catalog::FileId, catalog::PartId>> sources;
-  if (!registry.sets().contains(set)) return sources;
-  for (const catalog::TableId id : registry.ClaimantsOf(set)) {
-    const auto table = NewestOf(catalog, id);
-    if (!table) continue;
-    for (const catalog::LiveFile& live : table->Prune({}))
-      sources.emplace(live.file.id(), PartIdOf(*registry.sets().at(set), live.file));
-  }
+using SourcesWithParts = std::set<std::pair<catalog::FileId, catalog::PartId>>;
+
+SourcesWithParts LiveSourcesWithParts(const catalog::Table& table, const catalog::DerivedSet& set) {
+  SourcesWithParts sources;
+  for (const catalog::LiveFile& live : table.Prune({})) sources.emplace(live.file.id(), PartIdOf(set, live.file));
   return sources;
 }
 
@@ -55,9 +50,9 @@ Coverage CoverageOf(const catalog::DerivedSet& set, const catalog::Table& table,
       if (part) coverage.rows += live.file.row_count();
       if (part && !std::ranges::contains(coverage.parts, part)) coverage.parts.push_back(part);
     }
-  } else if (const catalog::DerivedPart* state = catalog::ServingState(set, table, NewestLookedUp(newest))) {
+  } else if (const catalog::DerivedPart* state = sql::ServingState(set, table, NewestLookedUp(newest))) {
     coverage = {{state}, state->stored.state().rows()};
-  } else if (const catalog::DerivedPart* latest = catalog::LatestState(set, table.definition().id)) {
+  } else if (const catalog::DerivedPart* latest = sql::LatestState(set, table.definition().id)) {
     coverage.parts = {latest};
   }
   return coverage;
@@ -83,7 +78,7 @@ void Attempt(const std::function<void()>& step) {
 Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
     : services_(services), store_(std::move(store)) {}
 
-// A look-up in a table of three million rows has a map of 48 MB for each version, and a step that lacks one reads it
+// A look-up in a table of three million rows has a map of 120 MB for each version, and a step that lacks one reads it
 // all. The maps yield when memory is short.
 size_t Upkeep::BytesOfClassMaps() { return std::max<size_t>(256 << 20, memory::totals.limit / 4); }
 
@@ -241,8 +236,8 @@ std::vector<BuildTask> Upkeep::Plan(const Visit& visit, const catalog::DerivedFi
         Builder& builder = *copies_;
         plan.Add(claim, builder,
                  [&](const auto& part, const auto& live) { return builder.Decay(set, part, live, tools); });
-        failures_.Forget({set.id, kWholeSet});
-        if (plan.IsSettled(set.id)) failures_.ForgetSet(set.id);  // An error must not outlast its rows.
+        failures_.Forget({set.id, table.id});
+        if (plan.IsSettled(set.id)) failures_.ForgetSet(set.id, table.id);  // An error must not outlast its rows.
       } catch (...) {
         outcome = Outcome::kPutOff;
         NoteFailure(failures_, visit, set, nullptr, !claim.is_chosen, CurrentError());
@@ -251,7 +246,9 @@ std::vector<BuildTask> Upkeep::Plan(const Visit& visit, const catalog::DerivedFi
   });
   CommitDerived(services_.meta, plan.drops(), visit.cancel);
   std::vector<BuildTask> tasks = plan.TakeTasks();
-  const auto is_paused = [&](const BuildTask& task) { return !visit.is_complete && failures_.IsPaused(task.key()); };
+  const auto is_paused = [&](const BuildTask& task) {
+    return !visit.is_complete && failures_.IsPaused(task.KeyFor(table.id));
+  };
   if (std::erase_if(tasks, is_paused) > 0) outcome = Outcome::kPutOff;
   return tasks;
 }
@@ -303,7 +300,7 @@ void Upkeep::Build(const Visit& visit, const BuildTask& task) {
     if (part.sources().empty()) part.mutable_sources()->Assign(task.job.sources.begin(), task.job.sources.end());
     CommitDerived(services_.meta, std::move(change), visit.cancel);
   });
-  failures_.NoteSuccess(task.key());
+  failures_.NoteSuccess(task.KeyFor(visit.table->definition().id));
   const Duration elapsed = Now() - began;
   if (elapsed >= kTimeWorthLogging) {
     spdlog::info("built a part of {} from {} files in {} ms",
@@ -316,15 +313,17 @@ void Upkeep::Build(const Visit& visit, const BuildTask& task) {
 
 // A job that failed in this coordinator's OPTIMIZE may have been done by another since, or have lost its source.
 void Upkeep::ForgetPassedFailures() {
-  std::map<catalog::DefinitionId, std::set<std::pair<catalog::FileId, catalog::PartId>>> sources;
+  std::map<std::pair<catalog::DefinitionId, catalog::TableId>, SourcesWithParts> sources;
   failures_.KeepOnly([&](const BuildFailures::Job& job, catalog::PartId part) {
-    if (job.second == kWholeSet) {
-      const auto registry = services_.meta.PinDerived();
-      return registry->sets().contains(job.first) && LastPartOf(*registry->sets().at(job.first)) <= part;
-    }
-    const auto [of_set, is_new] = sources.try_emplace(job.first);
-    if (is_new) of_set->second = LiveSourcesWithParts(services_.meta.CopyCatalog(), job.first);
-    return of_set->second.contains({job.second, part});
+    const catalog::Catalog catalog = services_.meta.CopyCatalog();
+    const catalog::DerivedFiles& registry = *catalog.state().derived;
+    const auto table = NewestOf(catalog, job.table);
+    if (!table || !std::ranges::contains(registry.ClaimantsOf(job.set), job.table)) return false;
+    const catalog::DerivedSet& set = *registry.sets().at(job.set);
+    if (job.first_source == kWholeSet) return LastPartOf(set, job.table) <= part;
+    const auto [of_set, is_new] = sources.try_emplace({job.set, job.table});
+    if (is_new) of_set->second = LiveSourcesWithParts(*table, set);
+    return of_set->second.contains({job.first_source, part});
   });
 }
 
@@ -356,8 +355,8 @@ std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
       state.files += part->stored.files_size();
       for (const auto& file : part->stored.files()) state.rows += file.file().row_count();
     }
-    state.error =
-        state.rows_covered < table.row_count() ? failures_.AnyErrorOf(id, services_.cluster) : failures_.ErrorOf(id);
+    state.error = state.rows_covered < table.row_count() ? failures_.AnyErrorOf(id, definition.id, services_.cluster)
+                                                         : failures_.ErrorOf(id, definition.id);
   }
   return states;
 }

@@ -66,9 +66,10 @@ void NoteFailure(BuildFailures& failures, const Visit& visit, const catalog::Der
   visit.cancel.ThrowIfCanceled();
   const std::string name = sql::NameOfDerived(visit.table->definition(), set.definition->stored);
   NoteFallback("building derived files", error, Expected::kFaultsAndRefusals);
-  const BuildFailures::Job job{set.id, source ? source->id() : BuildFailures::kWholeSet};
+  const catalog::TableId table = visit.table->definition().id;
+  const BuildFailures::Job job{set.id, table, source ? source->id() : BuildFailures::kWholeSet};
   const catalog::DerivedPart* part = source ? set.PartOf(*source) : nullptr;
-  if (failures.Note(job, part ? part->stored.id() : source ? 0 : LastPartOf(set), error))
+  if (failures.Note(job, part ? part->stored.id() : source ? 0 : LastPartOf(set, table), error))
     spdlog::warn("cannot build {} just now: {}", name, error.what());
   // A build reads all rows with an administrator's rights, and any reader's view may cause it. So OPTIMIZE tells
   // neither its error's text nor whether the data has failed it.

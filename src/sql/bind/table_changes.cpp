@@ -19,12 +19,11 @@
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/changed_files.h"
+#include "sql/bind/compared_values.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/source_recorder.h"
-#include "sql/bind/text_shape.h"
 #include "sql/bind/view_sources.h"
 #include "sql/hidden_columns.h"
-#include "sql/kernels/pipeline.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parse/grammar.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -184,9 +183,7 @@ duckdb::unique_ptr<duckdb::TableRef> BindTableChanges(duckdb::ClientContext& con
   for (const catalog::pb::Column& column : range.table.columns) {
     const std::string& alias = columns.emplace_back(ColumnAlias(columns.size()));
     named.push_back(alias + " AS " + duckdb::KeywordHelper::WriteQuoted(column.name(), '"'));
-    compared.push_back(alias);
-    if (kernels::HasLookalikes(embedded::ParseType(column.type()))) compared.push_back(alias + "::VARCHAR");
-    if (embedded::TextLength::Of(column) == kBpchar) compared.push_back(fmt::format("[{}]::VARCHAR", alias));
+    compared.push_back(TextsToCompare(column, alias));
   }
   // These tell 1.5 from 1.50.
   for (size_t i = columns.size(), count = catalog::AsStored(range.table).columns.size(); i < count; ++i)

@@ -1,6 +1,7 @@
 #include "sql/engine/summary_cell_ids.h"
 
 #include <duckdb/common/types/data_chunk.hpp>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include <absl/hash/hash.h>
 #include <fmt/ranges.h>
@@ -12,13 +13,7 @@ namespace {
 
 using Texts = std::vector<std::string>;
 
-// No hash of a class is negative.
-constexpr int64_t kClassOfNonMembers = -1;
-
-int64_t ClassOf(const ClassMap& classes, int64_t code) {
-  const auto entry = std::ranges::lower_bound(classes.entries, code, {}, &ClassMap::Entry::member);
-  return entry != classes.entries.end() && entry->member == code ? entry->found : kClassOfNonMembers;
-}
+constexpr Digest kClassOfNonMembers = {UINT64_MAX, UINT64_MAX};
 
 std::string NameOfClass(size_t look_up) { return fmt::format("class_{}", look_up); }
 
@@ -43,7 +38,7 @@ Texts CellIds::PartTexts() const {
 
 std::string CellIds::OwnCodeText() const {
   const Texts own = OwnTexts();
-  return own.empty() ? "0::BIGINT" : fmt::format("(hash({}) >> 1)::BIGINT", fmt::join(own, ", "));
+  return own.empty() ? "0::BIGINT" : SelectorText(fmt::to_string(fmt::join(own, ", ")));
 }
 
 std::string CellIds::AmongOwnCodes(const Integers& codes) const {
@@ -51,37 +46,42 @@ std::string CellIds::AmongOwnCodes(const Integers& codes) const {
 }
 
 Held CellIds::Hold(Probe query, const Set* wanted, const SummaryTarget::Limits& limits) const {
-  // The columns that are read or filled in below come first. Each class begins as the code of its member.
+  // The columns that are read or filled in below come first. Each class begins as the digest of its member.
   std::string columns = fmt::format("is_after, {} AS own_code, 0::BIGINT AS cell_id", OwnCodeText());
   for (const auto& [number, look_up] : std::views::enumerate(look_ups_)) {
-    columns += fmt::format(", {} AS {}", CodeText(ValueOf(look_up.column), target_.TypeOf(look_up.column)),
+    const std::string value = ValueOf(look_up.column);
+    const duckdb::LogicalType type = target_.TypeOf(look_up.column);
+    columns += fmt::format(", {} AS member_{}, {} AS {}", CodeText(value, type), number, MemberDigestText(value, type),
                            NameOfClass(number));
   }
   query.text = fmt::format("SELECT {}, {} FROM ({}) AS facts", columns,
                            wanted ? "is_needed, * EXCLUDE (is_after, is_needed)" : "* EXCLUDE (is_after)", query.text);
-  enum Place : uint8_t { kIsAfter, kOwnCode, kCellId, kFirstClass };
+  enum Place : uint8_t { kIsAfter, kOwnCode, kCellId, kFirstMember };
   return target_.Hold(query, limits, [&](duckdb::DataChunk& chunk) {
     chunk.Flatten();
     // A vector may share its values with another, or with held rows.
-    const auto replace = [&](size_t place, size_t from) {
-      duckdb::Vector own(duckdb::LogicalType::BIGINT, chunk.size());
-      int64_t* values = duckdb::FlatVector::GetData<int64_t>(own);
-      std::copy_n(duckdb::FlatVector::GetData<int64_t>(chunk.data[from]), chunk.size(), values);
+    const auto copy = [&](size_t place, size_t from) {
+      duckdb::Vector own(chunk.data[from].GetType(), chunk.size());
+      duckdb::VectorOperations::Copy(chunk.data[from], own, chunk.size(), 0, 0);
       chunk.data[place].Reference(own);
-      return std::span(values, chunk.size());
     };
     const bool* are_after = duckdb::FlatVector::GetData<bool>(chunk.data[kIsAfter]);
-    const std::span ids = replace(kCellId, kOwnCode);
+    copy(kCellId, kOwnCode);
+    const std::span ids = IntegersIn(chunk, kCellId);
     for (const auto& [number, look_up] : std::views::enumerate(look_ups_)) {
       // Classes that have only been renamed go by their new names on both sides.
       const ClassMap& before = look_up.change->moved().empty() ? *look_up.after : *look_up.before;
-      for (auto [row, code] : std::views::enumerate(replace(kFirstClass + number, kFirstClass + number))) {
-        code = ClassOf(are_after[row] ? *look_up.after : before, code);
-        ids[row] = static_cast<int64_t>(absl::HashOf(ids[row], code));
+      const size_t place = kFirstMember + 2 * number;
+      const std::span codes = IntegersIn(chunk, place);
+      copy(place + 1, place + 1);
+      for (auto [row, digest] : std::views::enumerate(DigestsIn(chunk, place + 1))) {
+        const ClassMap::Entry* entry = (are_after[row] ? *look_up.after : before).Find({codes[row], digest});
+        digest = entry != nullptr ? entry->found : kClassOfNonMembers;
+        ids[row] = SelectorOf(absl::HashOf(ids[row], digest));
       }
     }
     if (wanted == nullptr) return;
-    const bool* are_needed = duckdb::FlatVector::GetData<bool>(chunk.data[kFirstClass + look_ups_.size()]);
+    const bool* are_needed = duckdb::FlatVector::GetData<bool>(chunk.data[kFirstMember + 2 * look_ups_.size()]);
     duckdb::SelectionVector kept(chunk.size());
     size_t count = 0;
     for (size_t row = 0; row < chunk.size(); ++row) {

@@ -10,9 +10,9 @@ namespace varve::sql {
 // only enclose the wanted cells, and may pass a thousand times as many.
 //
 // It reads `is_after`, which says whether to look the row up as the target does, or else as the state did. It gives:
-//   class_0, class_1, ...   What each look-up finds. The maps of classes give that, so nothing is joined.
-//   own_code                A hash of the keys that need no look-up.
-//   cell_id                 A hash of all of those. Two cells may share one, so an ID may only ever select more cells.
+//   class_0, class_1, ...   The digest of what each look-up finds. The maps of classes give it, so nothing is joined.
+//   own_code                A selector of the keys that need no look-up.
+//   cell_id                 A selector of all of those, which two cells may share.
 class CellIds {
  public:
   using Set = absl::flat_hash_set<int64_t>;

@@ -14,7 +14,8 @@ namespace varve::sql {
 //
 // It needs only the table's versions on either side of each change. If those have left retention, or the state is of
 // another table, as a clone's first is, it compares the target with a version that has the state's rows: `held` if that
-// is not null, or else one that it can find. It returns nothing if it finds none, or about the whole table differs.
+// is not null, or else one that it can find. Each version that it reads must have all of `columns` as the target has
+// them. It returns nothing if it finds none, or about the whole table differs.
 std::optional<Probe> ChangedRows(const SummaryTarget& target, const catalog::pb::StateName& state,
                                  const std::set<catalog::ColumnId>& columns, const catalog::Table* held);
 

@@ -1,5 +1,7 @@
 #include "sql/engine/summary_netting.h"
 
+#include <duckdb/common/types/data_chunk.hpp>
+
 #include <fmt/ranges.h>
 
 #include "embedded/column_type.h"
@@ -95,9 +97,9 @@ struct NettingTexts {
   }
 
   std::string DoubtText() const {
-    // A cell that loses a row which it never had shows a mistake, and must not be stored.
+    // It is NULL for a cell that loses a row which it never had.
     return fmt::format(
-        "CASE WHEN NOT {} THEN false WHEN NOT {} THEN error('a summary lacks the cell of a row') "
+        "CASE WHEN NOT {} THEN false WHEN NOT {} THEN NULL "
         "ELSE (({}) IS NOT true OR ({})) IS true END",
         loses, Has("share", kOld), fmt::join(proofs_of_rows, " OR "), fmt::join(doubts, ") OR ("));
   }
@@ -151,6 +153,14 @@ Probe Netting::Net(const Held& rows, const Held& cells) const {
   query.text = fmt::format("SELECT {}, {} AS is_in_doubt FROM ({}) GROUP BY ({}) HAVING bool_or(is_measured)",
                            fmt::join(texts.results, ", "), texts.DoubtText(), shares, fmt::join(parts, ", "));
   return query;
+}
+
+Held Netting::Hold(const Probe& netted) const {
+  return target_.Hold(netted, {}, [](duckdb::DataChunk& chunk) {
+    chunk.Flatten();
+    if (!duckdb::FlatVector::Validity(chunk.data.back()).CheckAllValid(chunk.size()))
+      throw Error(sqlstate::kInternal, "internal error: a summary lacks the cell of a row");
+  });
 }
 
 }  // namespace varve::sql

@@ -30,6 +30,8 @@ class Netting {
   // float, an extreme, a member of a set, or the row whose key it stores. `cells` may be null, or else have all pieces
   // of each cell that loses a row, with a false `is_after`.
   Probe Net(const Held& rows, const Held& cells) const;
+  // Runs such a query, as one with lost rows must be run. Throws XX000 if the state lacks the cell of one.
+  Held Hold(const Probe& netted) const;
 
  private:
   bool IsDoubted(const Measure& measure) const;

@@ -4,8 +4,8 @@
 
 #include "base/metrics.h"
 #include "catalog/find_column.h"
+#include "sql/bind/compared_values.h"
 #include "sql/hidden_columns.h"
-#include "sql/kernels/pipeline.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/held_rows.h"
 #include "sql/summary/integer_text.h"
@@ -48,12 +48,11 @@ StepBasis::Among Having(const Measure& measure) {
   return [&measure](const StepBasis&, const SummaryAndState& other) { return HasMeasure(other.summary, measure); };
 }
 
-// Lists what tells rows of those columns apart, each after a comma. Equal values may look different, as 0 and -0 do.
+// Lists what tells rows of those columns apart, each after a comma.
 std::string ComparedText(const SummaryTarget& target, const Columns& columns) {
-  std::string compared = ListOf(columns);
-  for (const ColumnId column : columns) {
-    if (kernels::HasLookalikes(target.TypeOf(column))) compared += fmt::format(", {}::VARCHAR", TextOfColumn(column));
-  }
+  std::string compared;
+  for (const ColumnId id : columns)
+    compared += ", " + TextsToCompare(catalog::ColumnWithId(target.definition().columns, id), TextOfColumn(id));
   return compared;
 }
 
@@ -79,13 +78,7 @@ bool SmallStep::FetchRows() {
   const auto keeps_places = [&](ColumnId id) {
     return catalog::ColumnWithId(target_.definition().columns, id).keeps_places();
   };
-  // Such a member cannot be told from NULL by its code.
-  const auto has_infinite_member = [](const LookUpChange& look_up) {
-    return std::ranges::any_of(std::array{look_up.before, look_up.after}, [](const auto& classes) {
-      return !classes->entries.empty() && classes->entries.front().member == kNoInteger;
-    });
-  };
-  if (std::ranges::any_of(own, keeps_places) || std::ranges::any_of(basis_.look_ups, has_infinite_member)) return false;
+  if (std::ranges::any_of(own, keeps_places)) return false;
   if (basis_.EstimateMovedRows() > kHopelessMovedRows) return false;
 
   if (!basis_.tail.empty()) {
@@ -379,8 +372,8 @@ std::optional<SmallStep::Cells> SmallStep::FindCells(const std::vector<DataFile>
     cells.query = InLayout(netted, "true");
     return cells;
   }
-  Held held = target_.Hold(netted, {});
-  if (const Held rows = WithWitnesses(held)) held = target_.Hold(netting_.Net(rows, old), {});
+  Held held = netting_.Hold(netted);
+  if (const Held rows = WithWitnesses(held)) held = netting_.Hold(netting_.Net(rows, old));
   std::optional<Probe> query = WithoutDoubts(held, touched);
   if (!query) return std::nullopt;
   cells.query = *std::move(query);

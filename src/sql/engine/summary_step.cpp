@@ -114,6 +114,13 @@ std::optional<StepBasis> StepBasis::Of(const SummaryTarget& target, const Summar
   const catalog::pb::StateName& name = basis->name();
   if (table.Count(ToPredicate(RegionOfTail(name))).rows > 0 || !table.files().committed) basis->tail = TailText(name);
   std::optional<Probe> changed = ChangedRows(target, name, basis->ColumnsOfRound(), held);
+  if (!changed && basis->ColumnsOfRound() != ColumnsOf(from.summary)) {
+    // The earlier versions may lack only another summary's columns. This one then shares no query.
+    const auto is_own = [&](const SummaryAndState& each) { return &each.summary == &from.summary; };
+    const auto own = std::ranges::find_if(round, is_own);
+    basis->round = {own, own == round.end() ? own : own + 1};
+    changed = ChangedRows(target, name, basis->ColumnsOfRound(), held);
+  }
   if (!changed || (!IsOnePiece(table) && table.row_count() > 2 * name.rows()) || !AddLookUps(*basis))
     return std::nullopt;
   basis->changed = *std::move(changed);

@@ -38,16 +38,16 @@ bool AppendVersions(const StateName& state, const SummaryLookUp& look_up, std::s
   return std::ranges::all_of(look_up.further(), [&](const auto& next) { return AppendVersions(state, next, text); });
 }
 
-// Gives the code of each member, and a hash of its class. It is empty if the look-up cannot be made.
+// Gives the columns of a ClassMap::Entry for each member. It is empty if the look-up cannot be made.
 std::optional<Probe> ProbeOfClasses(const SummaryLookUp& look_up, const duckdb::LogicalType& type,
                                     const FindTable& find) {
   const LookedUpTables tables(look_up, find);
-  if (!tables.are_whole() || !tables.CanClassify(type)) return std::nullopt;
+  if (!tables.WhyNoClasses(type).empty()) return std::nullopt;
   return tables.ProbeOf([&](const TableText& text) {
     return fmt::format(
-        "SELECT {}, (hash(class) >> 1)::BIGINT FROM (SELECT TRY_CAST(member AS {}) AS value, class FROM ({})) "
-        "WHERE value IS NOT NULL",
-        CodeText("value", type), type.ToString(), ClassesQuery(look_up, text));
+        "SELECT {}, {}, {} FROM (SELECT TRY_CAST(member AS {}) AS value, class FROM ({})) WHERE value IS NOT NULL",
+        CodeText("value", type), MemberDigestText("value", type), DigestText("class"), type.ToString(),
+        ClassesQuery(look_up, text));
   });
 }
 
@@ -68,6 +68,15 @@ Probe WithFirstFiles(Probe probe, const std::vector<catalog::pb::DataFile>& file
   return probe;
 }
 
+// A user's expression can fail on a row, but it was bound before it came here. So text that cannot be bound is a bug,
+// which must not pass for the user's mistake.
+std::unique_ptr<Cursor> RunGenerated(Engine& engine, const Probe& query, StatementContext context) try {
+  return engine.Execute(query, std::move(context));
+} catch (const Error& error) {
+  if (!error.code().starts_with("42")) throw;
+  throw Error(sqlstate::kInternal, "internal error: a query of upkeep failed with {}: {}", error.code(), error.what());
+}
+
 }  // namespace
 
 std::shared_ptr<const void> SharedAnswers::Get(const std::string& question,
@@ -83,7 +92,24 @@ std::shared_ptr<const void> SharedAnswers::Get(const std::string& question,
 std::unique_ptr<Cursor> RunForCells(Engine& engine, const Probe& query, StatementContext context) {
   // Estimates multiply the keys' values in the whole table, and would have each counted value shuffled.
   context.settings[kMostGroupsSetting] = std::to_string(kCellsOfFile);
-  return engine.Execute(query, std::move(context));
+  return RunGenerated(engine, query, std::move(context));
+}
+
+std::span<Digest> DigestsIn(duckdb::DataChunk& chunk, size_t column) {
+  duckdb::Vector& digests = chunk.data[column];
+  if (digests.GetType() != duckdb::LogicalType::UHUGEINT ||
+      !duckdb::FlatVector::Validity(digests).CheckAllValid(chunk.size()))
+    throw Error(sqlstate::kInternal, "internal error: a query of upkeep gave other values than digests");
+  static_assert(sizeof(Digest) == sizeof(duckdb::uhugeint_t));
+  return {reinterpret_cast<Digest*>(duckdb::FlatVector::GetData<duckdb::uhugeint_t>(digests)), chunk.size()};
+}
+
+std::span<int64_t> IntegersIn(duckdb::DataChunk& chunk, size_t column) {
+  duckdb::Vector& integers = chunk.data[column];
+  if (integers.GetType() != duckdb::LogicalType::BIGINT ||
+      !duckdb::FlatVector::Validity(integers).CheckAllValid(chunk.size()))
+    throw Error(sqlstate::kInternal, "internal error: a query of upkeep gave other values than integers");
+  return {duckdb::FlatVector::GetData<int64_t>(integers), chunk.size()};
 }
 
 duckdb::LogicalType SummaryTarget::TypeOf(catalog::ColumnId column) const {
@@ -91,17 +117,14 @@ duckdb::LogicalType SummaryTarget::TypeOf(catalog::ColumnId column) const {
 }
 
 Integers SummaryTarget::Fetch(const Probe& query) const {
-  const auto cursor = engine_.Execute(query, context_);
+  const auto cursor = RunGenerated(engine_, query, context_);
   Integers values;
   while (duckdb::DataChunk* chunk = cursor->NextChunk()) {
     chunk->Flatten();
-    for (duckdb::Vector& column : chunk->data) {
-      if (column.GetType() != duckdb::LogicalType::BIGINT ||
-          !duckdb::FlatVector::Validity(column).CheckAllValid(chunk->size()))
-        throw Error(sqlstate::kInternal, "internal error: a query of upkeep gave other values than integers");
-    }
+    std::vector<std::span<int64_t>> columns;
+    for (size_t column = 0; column < chunk->ColumnCount(); ++column) columns.push_back(IntegersIn(*chunk, column));
     for (size_t row = 0; row < chunk->size(); ++row) {
-      for (duckdb::Vector& column : chunk->data) values.push_back(duckdb::FlatVector::GetData<int64_t>(column)[row]);
+      for (const std::span<int64_t> column : columns) values.push_back(column[row]);
     }
   }
   return values;
@@ -164,7 +187,8 @@ void SummaryTarget::AddNames(const SummaryLookUp& look_up, StateName& state) con
   for (const SummaryLookUp& next : look_up.further()) AddNames(next, state);
 }
 
-std::optional<StateName> SummaryTarget::NameFor(const pb::Summary& summary, const StateName* earlier) const {
+std::expected<StateName, std::string> SummaryTarget::NameFor(const pb::Summary& summary,
+                                                             const StateName* earlier) const {
   const catalog::TableFiles& files = table_.files();
   StateName state;
   state.set_table_id(definition().id);
@@ -174,7 +198,14 @@ std::optional<StateName> SummaryTarget::NameFor(const pb::Summary& summary, cons
   for (const SummaryKey& key : summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
       const auto classes = ClassesNow(key, look_up, earlier);
-      if (!classes || !classes->IsUnique()) return std::nullopt;
+      if (!classes) {
+        const LookedUpTables tables(look_up, std::bind_front(&SummaryTarget::FindNow, this));
+        return std::unexpected(tables.WhyNoClasses(TypeOf(key.column_id())));
+      }
+      if (!classes->IsUnique()) {
+        return std::unexpected(fmt::format("looking up \"{}\" by \"{}\" finds several rows for one value",
+                                           look_up.table(), look_up.key()));
+      }
       AddNames(look_up, state);
     }
   }
@@ -254,9 +285,13 @@ std::shared_ptr<const ClassMap> SummaryTarget::Classes(const SummaryKey& key, co
 std::vector<ClassMap::Entry> SummaryTarget::FetchEntries(const Probe& query) const {
   std::vector<ClassMap::Entry> entries;
   if (query.inputs.front().files().empty()) return entries;
-  const Integers pairs = Fetch(query);
-  entries.reserve(pairs.size() / 2);
-  for (const auto pair : pairs | std::views::chunk(2)) entries.emplace_back(pair[0], pair[1]);
+  entries.reserve(query.inputs.front().estimated_rows());
+  for (const auto cursor = RunGenerated(engine_, query, context_); duckdb::DataChunk* chunk = cursor->NextChunk();) {
+    chunk->Flatten();
+    for (const auto [code, digest, found] :
+         std::views::zip(IntegersIn(*chunk, 0), DigestsIn(*chunk, 1), DigestsIn(*chunk, 2)))
+      entries.push_back({{code, digest}, found});
+  }
   std::ranges::sort(entries);
   return entries;
 }

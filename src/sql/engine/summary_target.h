@@ -1,5 +1,6 @@
 #pragma once
 
+#include <expected>
 #include <map>
 #include <mutex>
 
@@ -82,10 +83,10 @@ class SummaryTarget {
   // The same for a query that only seeks rows, which a sorted copy or an index may then find.
   Held ShareSought(const Probe& query, size_t most) const;
 
-  // Returns the name of a state for these rows. It is empty if there can be none, because a look-up lacks its table or
-  // a column, or can find several rows. For `earlier`, see ClassesNow.
-  std::optional<catalog::pb::StateName> NameFor(const pb::Summary& summary,
-                                                const catalog::pb::StateName* earlier = nullptr) const;
+  // Returns the name of a state for these rows. There can be none if a look-up lacks its table or a column, or can find
+  // several rows, and the error then says so. For `earlier`, see ClassesNow.
+  std::expected<catalog::pb::StateName, std::string> NameFor(const pb::Summary& summary,
+                                                             const catalog::pb::StateName* earlier = nullptr) const;
   // Returns what the look-up finds for the key's values now, or null if it cannot be made. With an `earlier` state, it
   // may read only the rows that have changed since.
   std::shared_ptr<const ClassMap> ClassesNow(const SummaryKey& key, const SummaryLookUp& look_up,
@@ -121,8 +122,12 @@ class SummaryTarget {
 // Runs a query that may group into many cells.
 std::unique_ptr<Cursor> RunForCells(Engine& engine, const Probe& query, StatementContext context);
 
+// These give a column of a flat chunk. They throw unless it has that type, and no NULL.
+std::span<int64_t> IntegersIn(duckdb::DataChunk& chunk, size_t column);
+std::span<Digest> DigestsIn(duckdb::DataChunk& chunk, size_t column);
+
 // For the choice of summaries: draws each row that meets the condition by that chance, and gives a code for its class
-// of each key. The keys must have no look-ups. The code of a whole column is a ClassMap's member.
+// of each key. The keys must have no look-ups. The code of a whole column is that of a ClassMap's member.
 Integers DrawClasses(const SummaryTarget& target, std::span<const SummaryKey> keys, const std::string& condition,
                      double chance);
 

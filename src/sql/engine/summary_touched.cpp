@@ -140,19 +140,34 @@ class Tests {
     texts_.push_back(WithinText(ValueOf(column), target_.TypeOf(column), times));
   }
 
+  std::optional<Members> TouchingMembers(const LookUpChange& look_up, const Integers& codes) const {
+    if (IsIntegerOrDate(target_.TypeOf(look_up.column)))
+      return Members(std::from_range,
+                     codes | std::views::transform([](int64_t code) { return ClassMap::Member{code}; }));
+    // Asking for the values behind selectors pays only for a move, whose rows no other test narrows down.
+    return std::ranges::includes(look_up.change->moved(), codes) ? touching_.MembersOf(look_up.column) : std::nullopt;
+  }
+
   void AddOfClasses(const LookUpChange& look_up, const Integers& codes) {
-    const LogicalType type = target_.TypeOf(look_up.column);
-    // A hash could be that of a value which is no member. Only those of moved members are known not to be.
-    if (!IsIntegerOrDate(type) && !std::ranges::includes(look_up.change->moved(), codes)) return;
-    const auto members = look_up.change->WholeClassesOf(codes, purpose_ == TouchedFor::kFormerCells);
-    if (!members || members->size() > kMostListedValues || members->front() == kNoInteger ||
+    const std::optional<Members> touching = TouchingMembers(look_up, codes);
+    if (!touching) return;
+    const auto members = look_up.change->WholeClassesOf(*touching, purpose_ == TouchedFor::kFormerCells);
+    if (!members || members->size() > kMostListedValues || members->front().code == kNoInteger ||
         !IsNarrow(look_up.column, members->size()))
       return;
+    const LogicalType type = target_.TypeOf(look_up.column);
     const std::string value = ValueOf(look_up.column);
-    if (IsIntegerOrDate(type)) return texts_.push_back(AmongText(value, type, *members));
-    texts_.push_back(fmt::format("{} IN (SELECT member FROM (SELECT TRY_CAST({} AS {}) AS member FROM {}) WHERE {})",
-                                 value, QuotedName(look_up.look_up.key()), type.ToString(),
-                                 TableByName(look_up.look_up), AmongText("member", type, *members)));
+    if (IsIntegerOrDate(type)) return texts_.push_back(AmongText(value, type, CodesOf(*members)));
+    // A selector alone would also pass members of other classes, and so parts of their cells.
+    const auto as_number = [](const ClassMap::Member& member) {
+      return (static_cast<unsigned __int128>(member.digest[1]) << 64) | member.digest[0];
+    };
+    texts_.push_back(
+        fmt::format("{} IN (SELECT member FROM (SELECT TRY_CAST({} AS {}) AS member FROM {}) "
+                    "WHERE {} AND {} IN (SELECT unnest('[{}]'::UHUGEINT[])))",
+                    value, QuotedName(look_up.look_up.key()), type.ToString(), TableByName(look_up.look_up),
+                    AmongText("member", type, CodesOf(*members)), MemberDigestText("member", type),
+                    fmt::join(*members | std::views::transform(as_number), ",")));
   }
 
   std::optional<Axis> AxisOf(const SummaryKey& key) const {
@@ -174,17 +189,17 @@ class Tests {
       return look_up.column == key.column_id() && look_up.change->moved().empty();
     });
     if (unmoved == look_ups_.end() || !IsIntegerOrDate(type)) return std::nullopt;
-    const std::vector<ClassMap::Entry>& entries = unmoved->after->entries;
+    absl::flat_hash_map<Digest, int64_t> numbers;  // These are of the touched classes.
     for (const int64_t code : *codes) {
-      const auto entry = std::ranges::lower_bound(entries, code, {}, &ClassMap::Entry::member);
-      if (entry == entries.end() || entry->member != code) return std::nullopt;
-      axis.members.try_emplace(axis.classes.emplace_back(entry->found));
+      const ClassMap::Entry* entry = unmoved->after->Find({code});
+      if (entry == nullptr) return std::nullopt;
+      axis.classes.push_back(numbers.try_emplace(entry->found, std::ssize(numbers)).first->second);
     }
-    for (const ClassMap::Entry& entry : entries) {
-      const auto touched = axis.members.find(entry.found);
-      if (touched == axis.members.end()) continue;
-      if (entry.member == kNoInteger) return std::nullopt;
-      touched->second.push_back(entry.member);
+    for (const ClassMap::Entry& entry : unmoved->after->entries) {
+      const auto touched = numbers.find(entry.found);
+      if (touched == numbers.end()) continue;
+      if (entry.member.code == kNoInteger) return std::nullopt;
+      axis.members[touched->second].push_back(entry.member.code);
       ++axis.member_count;
     }
     return axis;

@@ -41,6 +41,7 @@ std::vector<std::string> TouchingRows::CodeTexts(const Columns& keys) const {
 }
 
 void TouchingRows::Add(const Probe& rows, const Columns& keys) {
+  sources_.push_back(rows);
   const Held listed =
       target_.Share({fmt::format("SELECT {} FROM ({}) AS facts", fmt::join(CodeTexts(keys), ", "), rows.text),
                      rows.inputs, rows.held},
@@ -76,6 +77,23 @@ Integers TouchingRows::CodesOf(ColumnId key) const {
   std::ranges::sort(codes);
   codes.erase(std::ranges::unique(codes).begin(), codes.end());
   return codes;
+}
+
+std::optional<Members> TouchingRows::MembersOf(ColumnId key) const {
+  const std::string value = ValueOf(key);
+  const duckdb::LogicalType type = target_.TypeOf(key);
+  Members members;
+  for (Probe query : sources_) {
+    query.text = fmt::format("SELECT {}, {} FROM (SELECT DISTINCT {} FROM ({}) AS facts) AS facts",
+                             CodeText(value, type), MemberDigestText(value, type), value, query.text);
+    const Held values = target_.Share(query, kMostListedValues);
+    if (!values) return std::nullopt;
+    for (duckdb::DataChunk& chunk : values->rows().Chunks()) {
+      for (const auto [code, digest] : std::views::zip(IntegersIn(chunk, 0), DigestsIn(chunk, 1)))
+        members.emplace_back(code, digest);
+    }
+  }
+  return members;
 }
 
 const Integers* TouchingRows::ListOf(ColumnId key) const { return are_listed_ ? &codes_.at(key) : nullptr; }

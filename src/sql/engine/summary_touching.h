@@ -28,6 +28,8 @@ class TouchingRows {
   Integers CodesOf(catalog::ColumnId key) const;
   // Returns each row's code, in the same order for all keys. It is null if the rows were too many to list.
   const Integers* ListOf(catalog::ColumnId key) const;
+  // Returns the values that occur in a key's column, or nothing if they are too many. This reads the rows again.
+  std::optional<Members> MembersOf(catalog::ColumnId key) const;
 
  private:
   std::vector<std::string> CodeTexts(const Columns& keys) const;
@@ -35,6 +37,7 @@ class TouchingRows {
 
   const SummaryTarget& target_;
   const pb::Summary& summary_;
+  std::vector<Probe> sources_;
   std::map<catalog::ColumnId, Integers> codes_;
   bool are_listed_ = true;
   bool has_any_ = false;

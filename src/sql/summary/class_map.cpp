@@ -14,8 +14,8 @@ using Entry = ClassMap::Entry;
 bool HaveSameClasses(const ClassMap& one, const ClassMap& other) {
   if (&one == &other) return true;
   if (!std::ranges::equal(one.entries, other.entries, {}, &Entry::member, &Entry::member)) return false;
-  absl::flat_hash_map<int64_t, int64_t> forth;
-  absl::flat_hash_map<int64_t, int64_t> back;
+  absl::flat_hash_map<Digest, Digest> forth;
+  absl::flat_hash_map<Digest, Digest> back;
   return std::ranges::all_of(std::views::zip(one.entries, other.entries), [&](const auto& pair) {
     const auto& [a, b] = pair;
     return forth.try_emplace(a.found, b.found).first->second == b.found &&
@@ -24,6 +24,17 @@ bool HaveSameClasses(const ClassMap& one, const ClassMap& other) {
 }
 
 }  // namespace
+
+const Entry* ClassMap::Find(const Member& value) const {
+  const auto entry = std::ranges::lower_bound(entries, value, {}, &Entry::member);
+  return entry != entries.end() && entry->member == value ? &*entry : nullptr;
+}
+
+std::vector<int64_t> CodesOf(const Members& members) {
+  std::vector<int64_t> codes;
+  std::ranges::unique_copy(members | std::views::transform(&ClassMap::Member::code), std::back_inserter(codes));
+  return codes;
+}
 
 bool ClassMap::IsUnique() const { return std::ranges::adjacent_find(entries, {}, &Entry::member) == entries.end(); }
 
@@ -35,22 +46,22 @@ ClassChange::ClassChange(const ClassMap& before, const ClassMap& after)
   for (const Entry& entry : differing) {
     if (moved_.empty() || moved_.back() != entry.member) moved_.push_back(entry.member);
   }
+  moved_codes_ = CodesOf(moved_);
 }
 
-std::optional<std::vector<int64_t>> ClassChange::WholeClassesOf(std::span<const int64_t> members,
-                                                                bool only_former) const {
-  absl::flat_hash_set<int64_t> classes;
+std::optional<Members> ClassChange::WholeClassesOf(std::span<const ClassMap::Member> members, bool only_former) const {
+  absl::flat_hash_set<Digest> classes;
   for (const ClassMap* map : {&before_, &after_}) {
-    for (const std::span<const int64_t> some : {members, std::span<const int64_t>(moved_)}) {
-      for (const int64_t member : some) {
-        const auto entry = std::ranges::lower_bound(map->entries, member, {}, &Entry::member);
-        if (entry == map->entries.end() || entry->member != member) return std::nullopt;
+    for (const auto some : {members, std::span(moved_)}) {
+      for (const ClassMap::Member& member : some) {
+        const Entry* entry = map->Find(member);
+        if (entry == nullptr) return std::nullopt;
         if (!only_former || map == &before_) classes.insert(entry->found);
       }
     }
   }
   // Every moved member is in one of those classes in the earlier version, so that lists them all.
-  std::vector<int64_t> whole;
+  Members whole;
   for (const Entry& entry : before_.entries) {
     if (classes.contains(entry.found)) whole.push_back(entry.member);
   }

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/kernels/pipeline.h"
+#include "sql/summary/hashes.h"
 
 namespace varve::sql {
 
@@ -28,7 +29,14 @@ std::string CodeText(const std::string& value, const LogicalType& type) {
   if (IsIntegerOrDate(type)) return IntegerText(value, type);
   // DuckDB gives one hash to all wide numbers whose halves are equal, such as 0 and -1.
   const bool is_wide = type.IsNumeric() && duckdb::GetTypeIdSize(type.InternalType()) > sizeof(int64_t);
-  return fmt::format("(hash({}{}) >> 1)::BIGINT", value, is_wide ? "::VARCHAR" : "");
+  return SelectorText(is_wide ? value + "::VARCHAR" : value);
+}
+
+std::string MemberDigestText(const std::string& value, const LogicalType& type) {
+  std::string digest = DigestText(fmt::format("coalesce('=' || {}::VARCHAR, '')", value));
+  if (!IsIntegerOrDate(type)) return digest;
+  return fmt::format("CASE WHEN {} = '{}'::BIGINT THEN {} ELSE 0::UHUGEINT END", IntegerText(value, type), kNoInteger,
+                     digest);
 }
 
 std::string LiteralText(int64_t integer, const LogicalType& type) {

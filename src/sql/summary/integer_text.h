@@ -21,8 +21,11 @@ inline bool HasIntegers(const duckdb::LogicalType& type) { return IsIntegerOrDat
 
 // Gives the integer itself, a date's days or a timestamp's microseconds since 1970, or else kNoInteger.
 std::string IntegerText(const std::string& value, const duckdb::LogicalType& type);
-// Gives IntegerText for an integer or date, and a hash for any other type. Equal values have equal codes.
+// Gives IntegerText for an integer or date, and a selector for any other type. Equal values have equal codes, but so
+// may others.
 std::string CodeText(const std::string& value, const duckdb::LogicalType& type);
+// Gives what tells the values of one code apart: a digest, or 0 if the code is the value itself.
+std::string MemberDigestText(const std::string& value, const duckdb::LogicalType& type);
 // Gives the value that has this integer.
 std::string LiteralText(int64_t integer, const duckdb::LogicalType& type);
 // Tests whether the value has one of these codes, which ascend and do not include kNoInteger.

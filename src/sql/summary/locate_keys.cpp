@@ -6,12 +6,12 @@
 #include <algorithm>
 #include <ranges>
 
-#include "catalog/derived/state_name.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
 #include "embedded/order_key.h"
 #include "sql/summary/integer_text.h"
+#include "sql/summary/states.h"
 #include "sql/summary/tail.h"
 #include "sql/watched_table.h"
 
@@ -182,7 +182,7 @@ bool LocateKeys(DerivedUse& derived, Probes& probes, TableScanData& data) {
     const auto sought = EqualitiesOn(SummaryOf(*set).keys(0).column_id(), data.conditions.value());
     if (sought.empty()) continue;
     derived.host().NoteWanted(set->id);
-    const DerivedPart* state = catalog::ServingState(*set, *table, nullptr);  // An index looks nothing up.
+    const DerivedPart* state = sql::ServingState(*set, *table, nullptr);  // An index looks nothing up.
     if (state == nullptr) continue;
     Locator locator(probes, *table, *set, *state);
     if (!locator.FindCells(sought)) continue;

@@ -22,13 +22,12 @@ using FindTable = std::function<std::shared_ptr<const catalog::Table>(const Summ
 class LookedUpTables {
  public:
   // The look-up must outlive it.
-  LookedUpTables(const SummaryLookUp& look_up, const FindTable& find) : are_whole_(Add(look_up, find)) {}
+  LookedUpTables(const SummaryLookUp& look_up, const FindTable& find) : lack_(Add(look_up, find)) {}
 
-  // This is false if a table or column is missing, or a table is too large. Nothing else may then be called.
-  bool are_whole() const { return are_whole_; }
-  // Whether cells can be grouped by what it finds for a column of that type. Cells are grouped by the values' equality
-  // and classes are compared by their text, so both must agree.
-  bool CanClassify(const duckdb::LogicalType& from) const;
+  // This is false if a table or column is missing, or a table is too large. ProbeOf may then not be called.
+  bool are_whole() const { return lack_.empty(); }
+  // Says why cells cannot be grouped by what it finds for a column of that type. It is empty if they can.
+  std::string WhyNoClasses(const duckdb::LogicalType& from) const;
   // Returns a query of the tables' files. `query` makes its text from what may follow FROM for each table.
   Probe ProbeOf(const std::function<std::string(const TableText&)>& query) const;
 
@@ -37,13 +36,16 @@ class LookedUpTables {
     const SummaryLookUp* look_up = nullptr;
     std::vector<catalog::pb::DataFile> files;
     std::vector<catalog::pb::Column> columns;
+
+    duckdb::LogicalType TypeOf(const std::string& column) const;
   };
 
-  bool Add(const SummaryLookUp& look_up, const FindTable& find);
+  // Returns what is lacking, or nothing.
+  std::string Add(const SummaryLookUp& look_up, const FindTable& find);
+  const Table& TableOf(const SummaryLookUp& look_up) const;
 
   std::vector<Table> tables_;
-  catalog::pb::Column key_;  // It is that of the first table.
-  const bool are_whole_;
+  const std::string lack_;
 };
 
 }  // namespace varve::sql

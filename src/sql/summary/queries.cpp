@@ -77,6 +77,20 @@ std::string GroupedByKeys(const pb::Summary& summary, const catalog::TableDefini
   return fmt::format("SELECT {} FROM {} WHERE {} {}", fmt::join(columns, ", "), joins.from, condition, ending);
 }
 
+std::string FieldText(const Measure& measure) { return "facts." + TextOfColumn(FieldOf(measure)); }
+
+// Gives the measure of a cell from those of its pieces.
+std::string MergeText(const Measure& measure, const std::string& value) {
+  constexpr std::array kMerges{"sum", "sum", "min", "max", "sum", kDistinctSet};
+  return fmt::format("{}({})", kMerges.at(measure.kind()), value);
+}
+
+Texts ClassesOfCells(const pb::Summary& summary, Joins& joins) {
+  Texts classes;
+  for (const SummaryKey& key : summary.keys()) classes.append_range(joins.ClassesOf(key));
+  return classes;
+}
+
 }  // namespace
 
 std::string TableByName(const SummaryLookUp& look_up) {
@@ -117,12 +131,50 @@ std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinitio
 
 std::string MergedCellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
                              const std::string& pieces) {
-  const auto merged = [](const Measure& measure) {
-    constexpr std::array kMerges{"sum", "sum", "min", "max", "sum", kDistinctSet};
-    return fmt::format("{}(facts.{})", kMerges.at(measure.kind()), TextOfColumn(FieldOf(measure)));
-  };
+  const auto merged = [](const Measure& measure) { return MergeText(measure, FieldText(measure)); };
   const std::string from = fmt::format("({}) AS facts({})", pieces, NamesOf(LayoutOfCells(summary, table).columns));
   return GroupedByKeys(summary, table, {TableByName, from}, "true", merged);
+}
+
+std::string DifferingCellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
+                                const std::string& cells, const std::string& condition,
+                                const std::string& condition_of_rows) {
+  // The order of adding changes a sum of floats by far less than this share of the sum of their magnitudes.
+  constexpr double kRounding = 1e-6;
+  pb::Summary fresh = summary;
+  std::string padding;
+  Texts tests = {"min(facts.side) = max(facts.side)"};
+  for (const Measure& measure : summary.measures()) {
+    const auto of_side = [&](int side) {
+      return MergeText(measure, fmt::format("CASE WHEN facts.side = {} THEN {} END", side, FieldText(measure)));
+    };
+    if (measure.kind() == Measure::DISTINCT_SET) {
+      tests.push_back(fmt::format("coalesce({0}({1}, {2}, NULL), {0}({2}, {1}, NULL)) IS NOT NULL", kChangedSet,
+                                  of_side(0), of_side(1)));
+      continue;
+    }
+    std::string& test = tests.emplace_back(fmt::format("{} IS DISTINCT FROM {}", of_side(0), of_side(1)));
+    if (measure.kind() != Measure::SUM || !embedded::ParseType(measure.type()).IsFloating()) continue;
+    Measure& magnitudes = *fresh.add_measures() = measure;
+    magnitudes.set_argument(fmt::format("abs({})", measure.argument()));
+    padding += ", NULL";
+    test += fmt::format(" AND (abs({0} - {1}) <= {2}::DOUBLE * max({3}) OR NOT isfinite(max({3}))) IS NOT true",
+                        of_side(0), of_side(1), kRounding, FieldText(magnitudes));
+  }
+  std::string sides = fmt::format("SELECT *, 0 FROM ({})",
+                                  CellsQuery(fresh, table, fmt::format("{} AND {}", condition, condition_of_rows)));
+  if (!cells.empty()) sides += fmt::format(" UNION ALL SELECT *{}, 1 FROM ({})", padding, cells);
+  Joins joins{TableByName, fmt::format("({}) AS facts({}, side)", sides, NamesOf(LayoutOfCells(fresh, table).columns))};
+  const Texts classes = ClassesOfCells(summary, joins);
+  return fmt::format("SELECT count(*) FROM (SELECT (({})) AS differs FROM {} WHERE {} GROUP BY ({})) WHERE differs",
+                     fmt::join(tests, ") OR ("), joins.from, condition, fmt::join(classes, ", "));
+}
+
+std::string SliceOfCellsText(const pb::Summary& summary, uint64_t count, uint64_t slice) {
+  Joins joins{TableByName};
+  const Texts classes = ClassesOfCells(summary, joins);
+  return count == 1 || classes.empty() ? "true"
+                                       : fmt::format("hash({}) % {} = {}", fmt::join(classes, ", "), count, slice);
 }
 
 std::string NamesOf(const std::vector<catalog::pb::Column>& columns) {
@@ -141,6 +193,10 @@ std::string SpreadText(const SummaryKey& key) {
   return key.grain() == kSignGrain ? fmt::format("({}::INTEGER - {}::INTEGER)", parts[1], parts[0]) : parts.at(0);
 }
 
+std::string DiffersText(const std::string& text) {
+  return fmt::format("(min({0}) <> max({0}) OR count({0}) BETWEEN 1 AND count(*) - 1)", text);
+}
+
 std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnId counted, const Texts& texts,
                          catalog::ColumnId enclosing, const std::string& condition, const std::string& from) {
   const duckdb::LogicalType type = enclosing == 0
@@ -149,9 +205,7 @@ std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnI
   const std::string place = enclosing == 0 ? "NULL" : "facts." + TextOfColumn(enclosing);
   Texts bits = {"0::BIGINT"};
   for (const auto& [bit, text] : std::views::enumerate(texts)) {
-    bits.push_back(
-        fmt::format("CASE WHEN min({0}) <> max({0}) OR count({0}) BETWEEN 1 AND count(*) - 1 THEN {1} ELSE 0 END", text,
-                    int64_t{1} << bit));
+    bits.push_back(fmt::format("CASE WHEN {} THEN {} ELSE 0 END", DiffersText(text), int64_t{1} << bit));
   }
   // A NULL makes the least integer kNoInteger. Times are told apart by about a week, so that two odd values on days far
   // apart do not spoil the days between them.

@@ -5,7 +5,6 @@
 #include <expected>
 
 #include "base/metrics.h"
-#include "catalog/derived/state_name.h"
 #include "catalog/find_column.h"
 #include "embedded/order_key.h"
 #include "sql/derived/derived_use.h"
@@ -13,6 +12,7 @@
 #include "sql/logical/statement_state.h"
 #include "sql/summary/integer_text.h"
 #include "sql/summary/sign_grain.h"
+#include "sql/summary/states.h"
 #include "sql/summary/tail.h"
 #include "sql/summary/time_grain.h"
 #include "sql/watched_table.h"
@@ -126,8 +126,8 @@ class Chooser {
   }
 
   const DerivedPart* ServingState(const DerivedSet& set) const {
-    return catalog::ServingState(set, *table_,
-                                 [&](const auto& named) { return FindLookedUp(named.schema(), named.name()); });
+    return sql::ServingState(set, *table_,
+                             [&](const auto& named) { return FindLookedUp(named.schema(), named.name()); });
   }
 
   std::vector<Offer> Offers() {
@@ -137,7 +137,7 @@ class Chooser {
       derived_.host().NoteWanted(set->id);
       const DerivedPart* state = ServingState(*set);
       if (state == nullptr) {
-        if (const DerivedPart* latest = catalog::LatestState(*set, table_->definition().id)) lagging_[set->id] = latest;
+        if (const DerivedPart* latest = sql::LatestState(*set, table_->definition().id)) lagging_[set->id] = latest;
         derived_.NoteUnused(table_->definition(), *set, WhyNoStateServes(*set));
         continue;
       }
@@ -190,7 +190,7 @@ class Chooser {
   }
 
   const char* WhyNoStateServes(const DerivedSet& set) const {
-    const DerivedPart* latest = catalog::LatestState(set, table_->definition().id);
+    const DerivedPart* latest = sql::LatestState(set, table_->definition().id);
     if (latest == nullptr) return "it is not built yet";
     return catalog::HasRowsOf(latest->stored.state(), *table_)
                ? "it was built for another version of a table that it looks up"

@@ -67,7 +67,9 @@ class SummaryStatesTest : public SalesTest {
   FileId Serving() {
     const auto registry = db.registry.PinDerived();
     const DerivedSet& set = *registry->sets().at(IdOf(claim.definition()));
-    const DerivedPart* state = ServingState(set, *Now(), [&](const auto& name) { return Now(name.name()); });
+    const DerivedPart* state = FurthestState(set, [&](const DerivedPart& each) {
+      return Serves(each.stored.state(), *Now(), [&](const auto& name) { return Now(name.name()); });
+    });
     serving_name = state ? state->stored.state() : pb::StateName();
     return state ? state->stored.files(0).file().id() : 0;
   }
