@@ -5,6 +5,7 @@
 #include <bit>
 #include <ranges>
 
+#include "base/require.h"
 #include "sql/aggregates/distinct_count.h"
 #include "sql/aggregates/mobility.h"
 #include "sql/aggregates/partial_aggregate.h"
@@ -14,6 +15,7 @@
 #include "sql/estimates/skimmed_scan.h"
 #include "sql/fragment/own_keys.h"
 #include "sql/fragment/whole_scan.h"
+#include "sql/logical/conclusions.h"
 #include "sql/logical/statement_state.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
@@ -419,12 +421,15 @@ bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::o
   aggregate.SetEstimatedCardinality(own_rows << bits);
   Keys routes = late ? late->RoutingKeys() : WithoutVolatile(KeysOf(aggregate.groups));
   if (late) routes.push_back(aggregate.groups.back().get());
-  Partition(child, {}, routes);
+  const Partitioning spread = Partition(child, {}, routes);
   if (late) {
     ExpressionPtr part_column = std::move(aggregate.groups.back());
     late->Restore();
     aggregate.groups.push_back(std::move(part_column));
   }
+  // A count is about to replace each part of a set, so all pieces of that part must be in one partition.
+  const bool are_parts_whole = spread.FindIn(KeysOf(aggregate.groups)).has_value();
+  VARVE_REQUIRE(are_parts_whole);
   AddEarlierMerge(binder_, aggregate);
   aggregate.groups.pop_back();
   aggregate.SetEstimatedCardinality(own_rows);
@@ -456,7 +461,7 @@ Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
   partial.groupings_index = binder_.GenerateTableIndex();
   partial.grouping_functions = merge.grouping_functions;
   std::ranges::copy(std::views::iota(size_t{0}, groups), std::back_inserter(partial.grouping_functions.emplace_back()));
-  partial.group_stats.clear();
+  TakeKeyStatistics(partial);
   Expressions marks = ColumnsOf(partial);
   marks.erase(marks.begin(), marks.end() - std::ssize(partial.grouping_functions));
 
@@ -475,7 +480,7 @@ Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
   for (ExpressionPtr& mark : marks) merge.groups.push_back(std::move(mark));
   merge.grouping_sets.clear();
   merge.grouping_functions.clear();
-  merge.group_stats.clear();
+  TakeKeyStatistics(merge);
   merge.SetEstimatedCardinality(child->estimated_cardinality);
   return Rebind(op, AfterGrouping(spread, merge), positions, std::move(bindings));
 }
