@@ -3,7 +3,8 @@
     python -m tests.faults.summary_histories --seconds 600 --seed 1
 
 Its sessions have a warehouse of their own. One fault takes the workers from `main`, so that summaries miss writes and
-must catch up. It ends with 1 if an answer differs, or a step fails for any other cause than a fault.
+must catch up. It ends with 1 if an answer differs, a step's state differs from a fresh build, or a step fails for any
+other cause than a fault.
 """
 
 import argparse
@@ -20,7 +21,7 @@ import psycopg
 
 from tests.integration.derived.test_small_steps import ROWS, STAR, lines, queries, random_write, set_up
 from tests.support.metrics import count
-from tests.support.summaries import without_upkeep
+from tests.support.summaries import CHECK_EACH_STEP, without_upkeep
 from tools.local_cluster import Cluster
 
 # Faults and races end statements with these.
@@ -28,7 +29,7 @@ EXPECTED = ("08", "40", "53", "57", "58")
 OPTIONS = "-c result_reuse=off -c warehouse=other"
 # It changes too many rows for a small step.
 BULK_WRITE = "UPDATE sales SET price = (price + 1) % 9 WHERE shop < 95"
-UNEXPECTED_MISS = re.compile(r"a summary lacks the cell|internal error|without a state of a summary: (?!08|40|5[378])")
+UNEXPECTED_MISS = re.compile(r"unexpected fallback|internal error|without a state of a summary: (?!08|40|5[378])")
 
 
 @dataclass
@@ -112,7 +113,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    with Cluster(workers=2, coordinators=2) as cluster, ThreadPoolExecutor(8) as pool:
+    with Cluster(workers=2, coordinators=2, env=CHECK_EACH_STEP) as cluster, ThreadPoolExecutor(8) as pool:
         with cluster.connect() as db:
             db.execute("SET dialect = duckdb")
             set_up(db)

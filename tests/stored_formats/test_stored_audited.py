@@ -41,7 +41,6 @@ def units_by(key, picks):
     return sums
 
 
-@pytest.mark.xfail(strict=True, reason="bug 7002")
 def test_no_state_that_a_wrong_step_made_is_read(opened, schema):
     with connect(opened, schema) as db:
         due = units_by(lambda pick: f"Bay {'ABCDEFGH'[pick % 8]} Level {1 + pick % 480 // 8 % 6}", LIVE)

@@ -33,6 +33,15 @@ def test_it_holds_the_values_of_a_widened_column(db, change, row):
     assert checked(db, QUERY) == {"by_shop"}
 
 
+@pytest.mark.xfail(strict=True, reason="bug 7220")
+def test_it_serves_after_a_restore_has_taken_a_widening_back(db):
+    (before,) = db.execute("SHOW varve.version").fetchone()
+    db.execute("ALTER TABLE sales ALTER units TYPE bigint")
+    db.execute(f"RESTORE TABLE sales TO VERSION {before}")
+    db.execute("OPTIMIZE sales")
+    assert checked(db, QUERY) == {"by_shop"}
+
+
 def test_a_set_of_a_column_that_becomes_too_wide_turns_into_a_count(db):
     db.execute("CREATE SUMMARY sets AS SELECT sum(returned), distinct_set(units) FROM sales GROUP BY shop")
     db.execute("ALTER TABLE sales ALTER units TYPE numeric(30, 0)")

@@ -20,6 +20,7 @@ CHANGES = {
     "swap": """BEGIN; ALTER TABLE shops RENAME TO old_shops;
         CREATE TABLE shops AS SELECT shop, shop % 3 AS region FROM old_shops; COMMIT""",
     "rebuild": "CREATE OR REPLACE TABLE shops AS SELECT shop, shop % 3 AS region FROM shops",
+    "undrop": "BEGIN; DROP TABLE shops; COMMIT; UNDROP TABLE shops",
 }
 
 
@@ -55,7 +56,7 @@ def test_an_earlier_state_goes_once_no_retained_version_needs_it(make_cluster, c
 
         for (table,) in db.execute("SELECT table_name FROM sys.tables").fetchall():
             db.execute(f"ALTER TABLE {table} SET (retention = '1s')")
-        if change == "rebuild":  # The replaced table keeps the retention that it had.
+        if change in ("rebuild", "undrop"):  # The replaced table keeps the retention that it had.
             db.execute("VACUUM shops RETAIN 0 HOURS")
         wait_until(lambda: stored() == live(), "the store to hold only live files", 30)
         assert checked(db, QUERY) == {"by_region"}

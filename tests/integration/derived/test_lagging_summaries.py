@@ -81,6 +81,37 @@ def test_missed_changes_that_have_left_retention_need_no_build(cluster):
             raise BuiltAgainError
 
 
+@pytest.mark.xfail(strict=True, raises=BuiltAgainError, reason="bug 7075")
+def test_a_correction_and_a_large_move_in_one_commit_need_no_build(cluster):
+    with cluster.connect(options=ELSEWHERE) as db:
+        builds = count(cluster, "summary_builds")
+        with db.transaction():
+            db.execute("UPDATE shops SET area = 0 WHERE shop = 1")
+            db.execute("UPDATE sales SET amount = 9 WHERE basket % 100000 < 10")
+        wait_until(lambda: serves(cluster), "the summary to catch up")
+        assert checked(db, DIGEST) == {"cells"}
+        if count(cluster, "summary_builds") > builds:
+            raise BuiltAgainError
+
+
+@pytest.mark.xfail(strict=True, raises=BuiltAgainError, reason="bug 7076")
+def test_an_update_of_few_rows_that_rewrites_the_table_needs_no_build(make_cluster):
+    cluster = make_cluster(workers=1, dialect="duckdb")
+    query = "SELECT day, sum(units) FROM readings GROUP BY 1"
+    with cluster.connect() as db:
+        db.execute(f"""CREATE TABLE readings AS SELECT n AS id, n // 40000 AS day, n % 7 AS units
+              FROM range({ROWS}) r(n);
+            CREATE SUMMARY cells AS {query}""")
+        db.execute("OPTIMIZE readings")
+        builds = count(cluster, "summary_builds")
+        db.execute("SET masks = never")
+        db.execute(f"UPDATE readings SET units = 9 WHERE id % {ROWS // 30} = 0")
+        wait_until(lambda: serves(cluster), "the summary to catch up")
+        assert checked(db, query) == {"cells"}
+        if count(cluster, "summary_builds") > builds:
+            raise BuiltAgainError
+
+
 def test_a_crowd_of_dear_queries_waits_for_the_step(cluster):
     done = threading.Event()
 

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from tests.support.metrics import count
-from tests.support.summaries import checked
+from tests.support.summaries import SHORT_HASHES, checked
 
 ROWS = 60_000
 STAR = """sales LEFT JOIN items USING (item) LEFT JOIN days USING (day) LEFT JOIN cards USING (card)"""
@@ -101,6 +101,16 @@ def test_netted_cells_are_those_of_the_rows(make_cluster, seed):
         assert count(cluster, "summary_small_steps") > 0.8 * count(cluster, "summary_steps")
         assert 0 < count(cluster, "summary_doubts") < count(cluster, "summary_small_steps")
         assert not any("without a state" in node.log() for node in cluster.nodes("coordinator"))
+
+
+def test_no_answer_rests_on_a_hash(make_cluster):
+    cluster, rng = make_cluster(workers=2, dialect="duckdb", env=SHORT_HASHES), random.Random(0)
+    with cluster.connect(options="-c result_reuse=off") as db:
+        set_up(db)
+        for _ in range(25):
+            db.execute(random_write(rng))
+        assert set().union(*(checked(db, query) for query in queries(rng))) == set(SUMMARIES)
+        assert count(cluster, "summary_small_steps") > 0
 
 
 def test_rows_change_and_members_move_in_one_small_step(make_cluster):

@@ -90,6 +90,13 @@ class DiskCacheTest : public ::testing::Test {
   std::optional<DiskCache> cache_;
 };
 
+TEST_F(DiskCacheTest, KeepsNothingUnderTheEmptyName) {
+  Open();
+  cache_->Put("", Chunk::Of(ContentOf(1)));
+  cache_->KeepInMemory("", Chunk::Of(ContentOf(1)));
+  EXPECT_FALSE(cache_->Get(""));
+}
+
 TEST_F(DiskCacheTest, StaysWithinItsCapacity) {
   Open();
   for (int entry = 0; entry < 5 * kEntriesThatFit; ++entry) {
