@@ -68,8 +68,9 @@ void FileWriter::Append(const EncodedRowGroup& group) {
   described.num_rows = static_cast<int64_t>(group.rows);
   described.__set_file_offset(static_cast<int64_t>(open_->bytes));
   open_->metadata.num_rows += described.num_rows;
+  const std::vector<std::string> names = NamesInFile(target_.table.columns);
   for (size_t i = 0; i < group.columns.size(); ++i) {
-    for (const EncodedColumn::Leaf& leaf : group.columns[i].leaves) AppendLeaf(leaf, target_.table.columns[i].name());
+    for (const EncodedColumn::Leaf& leaf : group.columns[i].leaves) AppendLeaf(leaf, names[i]);
     open_->summaries[i].Merge(group.columns[i].summary);
   }
   described.__set_total_compressed_size(static_cast<int64_t>(open_->bytes) - described.file_offset);

@@ -2,6 +2,8 @@
 
 #include <duckdb/common/type_visitor.hpp>
 
+#include <ranges>
+
 #include "base/files.h"
 #include "embedded/checked_files.h"
 #include "embedded/column_type.h"
@@ -74,16 +76,27 @@ LogicalType StoredType(const LogicalType& type, Readers readers) {
   });
 }
 
+std::vector<std::string> NamesInFile(const std::vector<catalog::pb::Column>& columns) {
+  std::vector<std::string> names;
+  duckdb::case_insensitive_set_t taken;
+  for (const catalog::pb::Column& column : columns) {
+    std::string& name = names.emplace_back(column.name());
+    while (!taken.insert(name).second) name += '#';
+  }
+  return names;
+}
+
 duckdb::ChildFieldIDs FieldIdsOf(const std::vector<catalog::pb::Column>& columns, Readers readers) {
   duckdb::ChildFieldIDs fields;
   int32_t last_id = 0;
-  for (const catalog::pb::Column& column : columns) {
-    fields.ids->emplace(column.name(), duckdb::FieldID(static_cast<int32_t>(column.id())));
+  const std::vector<std::string> names = NamesInFile(columns);
+  for (const auto& [column, name] : std::views::zip(columns, names)) {
+    fields.ids->emplace(name, duckdb::FieldID(static_cast<int32_t>(column.id())));
     last_id = std::max(last_id, static_cast<int32_t>(column.id()));
   }
   if (readers != Readers::kIceberg) return fields;
-  for (const catalog::pb::Column& column : columns) {
-    NumberParts(StoredType(embedded::ParseType(column.type())), fields.ids->at(column.name()), last_id);
+  for (const auto& [column, name] : std::views::zip(columns, names)) {
+    NumberParts(StoredType(embedded::ParseType(column.type())), fields.ids->at(name), last_id);
   }
   return fields;
 }
@@ -95,9 +108,9 @@ std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& c
   const bool is_ours = readers == Readers::kVarve;
   duckdb::vector<LogicalType> types;
   duckdb::vector<std::string> names;
-  for (const catalog::pb::Column& column : columns) {
+  for (const auto& [column, name] : std::views::zip(columns, NamesInFile(columns))) {
     types.push_back(StoredType(embedded::ParseType(column.type()), readers));
-    names.push_back(column.name());
+    names.push_back(name);
   }
   duckdb::optional_idx max_dictionary_entries;
   if (dictionaries == Dictionaries::kOnlySmall) max_dictionary_entries = kSmallDictionaryEntries;

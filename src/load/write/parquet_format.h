@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "catalog/write.pb.h"
@@ -21,6 +22,8 @@ inline constexpr uint64_t kMostDictionaryBytes = 1 << 20;
 
 // The type in which Parquet holds every value of `type` exactly; casting back gives the value again.
 duckdb::LogicalType StoredType(const duckdb::LogicalType& type, Readers readers = Readers::kVarve);
+// A user's column may have the name of a hidden one. Readers go by IDs, but DuckDB's writer needs names that differ.
+std::vector<std::string> NamesInFile(const std::vector<catalog::pb::Column>& columns);
 // For Iceberg, the parts of nested columns have IDs too, above those of the columns.
 duckdb::ChildFieldIDs FieldIdsOf(const std::vector<catalog::pb::Column>& columns, Readers readers);
 

@@ -106,9 +106,10 @@ std::vector<EncodedColumn> RowGroupEncoder::EncodeByLibrary(const std::vector<ca
     for (ColumnSummary& summary : group->summaries) encoded.push_back({.owner = file, .summary = std::move(summary)});
   }
   std::filesystem::remove_all(dir);
+  const std::vector<std::string> names = NamesInFile(columns);
   size_t column = 0;
   for (auto metadata = MetadataOf(*file); duckdb_parquet::ColumnChunk& leaf : metadata.row_groups.at(0).columns) {
-    while (leaf.meta_data.path_in_schema.at(0) != columns.at(column).name()) ++column;
+    while (leaf.meta_data.path_in_schema.at(0) != names.at(column)) ++column;
     const store::ByteRange range = scan::RangeOf(leaf.meta_data);
     encoded[column].leaves.emplace_back(std::move(leaf), std::string_view(*file).substr(range.offset, range.length));
   }
