@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 import psycopg
 
+from tests.support.clone_rule import REFUSAL, CloneRule
 from tests.support.s3 import put_object
 from tests.support.sessions import version
 
@@ -37,6 +38,7 @@ class FeedHistory:
         self.cluster, self.db, self.random, self.folder = cluster, db, random.Random(seed), f"lake/history{seed}"
         self.tables, self.objects, self.exports, self.ever_recorded = {}, {}, [], set()
         self.statements, self.outcomes, self.numbers = [], Counter(), itertools.count()
+        self.clones = CloneRule()
         self.run(f"CREATE SCHEMA history{seed}; SET search_path = history{seed}")
 
     def steps(self):
@@ -61,7 +63,9 @@ class FeedHistory:
         try:
             self.run("COMMIT")
         except psycopg.errors.ObjectNotInPrerequisiteState as error:
-            self.check("and its clone have both changed" in str(error), "nothing else is refused at its commit")
+            self.check(REFUSAL in str(error), "nothing else is refused at its commit")
+            self.check(self.clones.is_allowed, "only a changed clone is refused its changed source's place")
+            self.clones.roll_back()
             vars(self).update(copy.deepcopy(self.committed))
             raise RolledBackError from error
         for name, table in self.tables.items():
@@ -70,7 +74,12 @@ class FeedHistory:
 
     def run(self, statement):
         self.statements.append(statement)
-        self.db.execute(statement)
+        self.clones.follow(statement, self.db.execute(statement).rowcount)
+        if statement == "ROLLBACK":
+            self.clones.roll_back()
+        elif self.db.info.transaction_status == psycopg.pq.TransactionStatus.IDLE:
+            self.check(not self.clones.is_due, "no changed clone takes its changed source's place")
+            self.clones.commit(version(self.db))
 
     def check(self, holds, promise):
         assert holds, ";\n".join([*self.statements, f"-- {promise}"])

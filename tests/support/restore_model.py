@@ -4,7 +4,7 @@ It also knows one case in which a load must not be refused: that of what a resto
 table is written.
 """
 
-from tests.support.feed_model import FeedHistory, Table
+from tests.support.feed_model import FeedHistory, RolledBackError, Table
 from tests.support.sessions import version
 
 
@@ -15,6 +15,7 @@ class RestoreHistory(FeedHistory):
         super().__init__(cluster, db, seed)
         self.versions = {}  # Each name's record, and all objects that had been recorded by then.
         self.marked = set()
+        self.undropped = None  # The open transaction has brought this table back.
         self.undone = {}  # Objects, by each table that has not been written since its restore.
 
     def steps(self):
@@ -22,7 +23,13 @@ class RestoreHistory(FeedHistory):
         return super().steps() + [self.restore, self.feed] * 4 + more
 
     def commit(self):
-        super().commit()
+        undropped, self.undropped = self.undropped, None
+        try:
+            super().commit()
+        except RolledBackError:
+            if undropped:  # Its drop was committed, and the model has it still.
+                self.run(f"UNDROP TABLE {undropped}")
+            raise
         records = {name: table.record for name, table in self.tables.items()}
         self.versions[version(self.db)] = records, frozenset(self.ever_recorded)
 
@@ -106,5 +113,6 @@ class RestoreHistory(FeedHistory):
 
     def undrop(self, name):
         self.begin_anew()
-        for statement in [f"DROP TABLE {name}", "COMMIT", f"UNDROP TABLE {name}", "BEGIN"]:
+        for statement in [f"DROP TABLE {name}", "COMMIT", "BEGIN", f"UNDROP TABLE {name}"]:
             self.run(statement)
+        self.undropped = name

@@ -10,6 +10,8 @@ import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from tests.support.clone_rule import CloneRule
+
 identities = itertools.count()
 LOADED = "_loaded_version"
 FLEETING_S = 2
@@ -21,12 +23,11 @@ class Table:
     types: dict = field(default_factory=lambda: {"k": "INTEGER"})
     not_null: set = field(default_factory=set)
     rows: list = field(default_factory=list)
-    lineage: tuple = ()  # The identities of the tables that it is a clone of, the nearest first.
     identity: int = field(default_factory=lambda: next(identities))
 
     def fork(self):
         content = copy.deepcopy((self.types, self.not_null, self.rows))
-        return Table(self.fleeting, *content, (self.identity, *self.lineage))
+        return Table(self.fleeting, *content)
 
     def add(self, version, values):
         assert set(values) <= set(self.types), "a row was committed with a column that the table lacks"
@@ -47,9 +48,7 @@ class Model:
         self.dropped = []  # Each a table's names, the version that dropped it, and the table.
         self.ever_dropped = []  # The same, with those that have come back.
         self.times = {}  # Of the versions.
-        self.names = defaultdict(set)  # These are all that each identity has had.
-        self.changed = set()  # Statements have changed the tables with these identities.
-        self.has_published = False  # A changed clone has taken a name that one of its sources has had.
+        self.clones = CloneRule(dropped_tables_expire=True)
 
     @property
     def tables(self):
@@ -60,37 +59,52 @@ class Model:
         return len(self.versions) - 1
 
     def commit(self, statements):
-        self.versions.append(dict(self.tables))
-        for statement in statements:
-            if statement.table in self.tables:
-                self.tables[statement.table] = copy.deepcopy(self.tables[statement.table])
-            statement.apply(self)
+        self.apply(statements)
         for table in self.tables.values():
             table.check()
+        self.clones.commit(self.version)
+
+    def apply(self, statements):
+        self.versions.append(dict(self.tables))
+        for statement in statements:
+            before = self.tables.get(statement.table)
+            if before:
+                self.tables[statement.table] = copy.deepcopy(before)
+            statement.apply(self)
+            if not isinstance(statement, Undrop):
+                after = self.tables.get(statement.table)
+                has_changed = before and after and before.content() != after.content()
+                self.clones.follow(statement.sql(), 1 if has_changed else -1)
 
     def create(self, name, table):
         assert name not in self.tables, f"{name} was created twice"
         self.tables[name] = table
-        self.names[table.identity].add(name)
-        line = (table.identity, *table.lineage)
-        self.has_published |= any(
-            name in self.names[source] and self.changed.intersection(line[:place]) for place, source in enumerate(line)
-        )
 
-    def would_publish(self, version, statements):
-        """Whether they would put a changed clone in its source's place, if they ran on that version."""
+    def undrop(self, name, entry):
+        names, dropped_in, table = entry
+        self.create(name, table.fork())
+        self.clones.undrop(name, self.clones.versions[dropped_in - 1][1][names[0]])
+
+    def at(self, version):
+        """Gives a model on which to try statements at that version."""
         trial = Model()
         trial.versions, trial.times = self.versions[: version + 1], defaultdict(float)
-        trial.dropped = [entry for entry in self.ever_dropped if entry[1] <= version]
-        trial.names, trial.changed = copy.deepcopy((self.names, self.changed))
+        trial.clones.versions = {at: state for at, state in self.clones.versions.items() if at <= version}
+        trial.clones.roll_back()
+        return trial
+
+    def may_refuse_clone(self, version, statements):
+        """Whether they may put a changed clone in its changed source's place, if they run on that version."""
+        trial = self.at(version)
         if isinstance(first := statements[0], Undrop):  # Which table comes back depends on the time.
-            for _ in [entry for entry in trial.dropped if first.table in entry[0]]:
-                trial.versions.append({})
-                Undrop(first.table).apply(trial)
+            for entry in self.ever_dropped:
+                if first.table in entry[0] and entry[1] <= version:
+                    trial.versions.append({})
+                    trial.undrop(first.table, entry)
         else:
             with contextlib.suppress(AssertionError, KeyError, IndexError, StopIteration):
-                trial.commit(statements)
-        return trial.has_published
+                trial.apply(statements)
+        return trial.clones.is_allowed
 
 
 @dataclass
@@ -99,7 +113,6 @@ class Statement:
 
     def apply(self, model):
         self.change(model.tables[self.table], model)
-        model.changed.add(model.tables[self.table].identity)
 
 
 @dataclass
@@ -142,7 +155,7 @@ class Undrop(Statement):
             age = model.times[model.version] - model.times[candidates.pop()[1]]
             assert age >= FLEETING_S, "a table in retention was passed over"
         model.dropped.remove(candidates[-1])
-        model.create(self.table, candidates[-1][2].fork())
+        model.undrop(self.table, candidates[-1])
 
 
 @dataclass

@@ -227,9 +227,13 @@ CloneOrigins CheckedCloneOrigins(const State& state, const pb::Write& write) {
   origins.Follow(write, [&](TableId id) {
     const TableHistory& table = *state.tables.Find(id);
     const auto now = table.At(state.timeline.version());
-    return CloneOrigins::Source{.name = now ? std::optional(KeyOf(now->definition().name)) : std::nullopt,
-                                .changed_unseen = table.dropped() > write.base_version() &&
-                                                  table.MayHaveChanged(write.base_version(), {}, /*trusts_pins=*/true)};
+    Lineages lineages([&](TableId member) { return state.tables.FateOf(member, state.timeline.version()); });
+    const Lineage* lineage = lineages.Of(id);
+    return CloneOrigins::Source{
+        .name = now ? std::optional(KeyOf(now->definition().name)) : std::nullopt,
+        .changed_unseen = table.dropped() > write.base_version() &&
+                          table.MayHaveChanged(write.base_version(), {}, /*trusts_pins=*/true),
+        .holder = lineage ? lineage->holder : Lineage::Member{id, {.dropped = table.dropped()}}};
   });
   return origins;
 }

@@ -14,6 +14,12 @@ namespace {
 
 // No table's ID has this bit, so it tells a name from a dropped clone.
 constexpr uint64_t kIsName = uint64_t{1} << 63;
+// An origin has this for both names if it stands for those that were too many to keep.
+constexpr uint64_t kUntold = 0;
+// An origin awaits this if no UNDROP can bring its source back.
+constexpr TableId kNoTable = UINT64_MAX;
+// Release 0.5.0 kept this many origins, and forgot the rest.
+constexpr size_t kMostOldOrigins = 8;
 
 uint64_t HashOf(const NameKey& name) { return kIsName | HashOfName(name); }
 uint64_t HashOf(const auto& table) { return HashOf(KeyOf({table.schema(), table.name()})); }
@@ -30,11 +36,12 @@ bool ChangesRowsOrColumns(const pb::Operation& operation) {
 // Takes the operations of one write, in order.
 class CloneOrigins::Follower {
  public:
-  Follower(std::vector<Origin>& origins, const FindSource& find_source)
-      : origins_(origins), find_source_(find_source) {}
+  Follower(std::vector<Origin>& origins, const FindSource& find_source, uint32_t rules)
+      : origins_(origins), find_source_(find_source), goes_by_ids_(rules > 7) {}
 
   void Add(const pb::Operation& operation) {
     const uint64_t name = HashOf(operation.table());
+    if (operation.keeps_grants() && goes_by_ids_) FollowHeir(name);
     if (operation.has_drop_table()) {
       Drop(name, operation.table().id());
     } else if (operation.has_rename()) {
@@ -73,15 +80,39 @@ class CloneOrigins::Follower {
     }
   }
 
+  static bool Follows(const Origin& origin, uint64_t name) { return origin.source_now == name && origin.awaits == 0; }
+
+  // The replaced table can still be undropped, so the heir gets an origin of its own, which later heirs take over.
+  void FollowHeir(uint64_t name) {
+    for (auto origin = origins_.begin(); origin != origins_.end(); ++origin) {
+      if (origin->source_now != name || origin->awaits != last_dropped_) continue;
+      if (!origin->follows_heir && origin->awaits != kNoTable) origin = origins_.insert(origin + 1, Origin(*origin));
+      origin->follows_heir = true;
+      origin->awaits = 0;
+    }
+  }
+
   void Drop(uint64_t name, TableId table) {
     of_last_dropped_ = Take(name);
+    last_dropped_ = table == 0 ? kNoTable : table;
+    vacated_.insert(name);
+    for (Origin& origin : origins_) {
+      if (goes_by_ids_ && Follows(origin, name)) origin.awaits = last_dropped_;
+    }
     if (table == 0) return;
     Keep(table, of_last_dropped_);
     moved_[table] = {name, /*is_dropped=*/true};
   }
 
   void Undrop(const pb::Operation& operation) {
-    Arrive(HashOf(operation.table()), operation.table().name(), Take(operation.clone().source().id()));
+    const uint64_t name = HashOf(operation.table());
+    const TableId table = operation.clone().source().id();
+    for (Origin& origin : origins_) {
+      if (origin.awaits != table) continue;
+      origin.awaits = 0;
+      origin.source_now = name;
+    }
+    Arrive(name, operation.table().name(), Take(table));
   }
 
   void Keep(uint64_t clone, std::vector<Origin> origins) {
@@ -93,9 +124,10 @@ class CloneOrigins::Follower {
     const uint64_t to = HashOf(rename);
     if (from == to) return;
     if (table != 0) moved_[table] = {to};
+    vacated_.insert(from);
     Arrive(to, rename.name(), Take(from));
     for (Origin& origin : origins_) {
-      if (origin.source_now == from) {
+      if (Follows(origin, from)) {
         origin.source_now = to;
       } else {
         origin.source_changed |= origin.IsFrom(to);
@@ -112,6 +144,24 @@ class CloneOrigins::Follower {
     return committed.name ? Place{HashOf(*committed.name)} : Place{HashOf(clone.source()), /*is_dropped=*/true};
   }
 
+  // A source that was dropped lives on in the table that has replaced it or brought it back.
+  void FindDroppedSource(Origin& origin, const Lineage::Member& holder) const {
+    const auto moved = moved_.find(holder.id);
+    const Place place =
+        moved != moved_.end() ? moved->second : Place{HashOf(KeyOf(holder.fate.name)), holder.fate.dropped != kNever};
+    origin.source_now = place.name;
+    origin.awaits = place.is_dropped ? holder.id : 0;
+  }
+
+  void Shorten(std::vector<Origin>& origins) const {
+    if (!goes_by_ids_) return origins.resize(std::min(origins.size(), kMostOldOrigins));
+    if (origins.size() <= kMostOrigins) return;
+    const bool clone_changed = std::ranges::any_of(origins | std::views::drop(kMostOrigins), &Origin::clone_changed);
+    origins.resize(kMostOrigins);
+    origins.push_back(
+        {.source_then = kUntold, .source_now = kUntold, .clone_changed = clone_changed, .source_changed = true});
+  }
+
   void Clone(const pb::Operation& operation) {
     const pb::Operation::Clone& clone = operation.clone();
     const uint64_t name = HashOf(operation.table());
@@ -125,8 +175,9 @@ class CloneOrigins::Follower {
       origins.insert(origins.begin(), {.source_then = source_then == name ? source_now : source_then,
                                        .source_now = source_now,
                                        .source_changed = committed.changed_unseen});
+      if (is_dropped && goes_by_ids_) FindDroppedSource(origins.front(), committed.holder);
     }
-    origins.resize(std::min(origins.size(), kMostOrigins));
+    Shorten(origins);
     NoteChangeOfSource(name);
     Arrive(name, operation.table().name(), std::move(origins));
     truncated_.erase(name);
@@ -136,14 +187,17 @@ class CloneOrigins::Follower {
   // The table of that name now has nothing that the clone could take back, so the clone may be published once more. If
   // the source was renamed, that says nothing of the table under its other name.
   void NotePublished(uint64_t clone, uint64_t name) {
-    const auto published = std::ranges::find_if(
-        origins_, [&](const Origin& origin) { return origin.clone == clone && origin.IsFrom(name); });
-    if (published == origins_.end()) return;
-    Origin other = *published;
-    other.source_then = other.source_now = other.source_then == name ? other.source_now : other.source_then;
-    published->source_then = published->source_now = name;
-    published->source_changed = false;
-    if (other.source_now != name) origins_.insert(published + 1, other);
+    for (auto published = origins_.begin(); published != origins_.end(); ++published) {
+      if (published->clone != clone || !published->IsFrom(name)) continue;
+      Origin other = *published;
+      if (goes_by_ids_ && other.source_then != name) other.awaits = kNoTable;
+      other.source_then = other.source_now = other.source_then == name ? other.source_now : other.source_then;
+      *published = {.clone = clone, .source_then = name, .source_now = name, .clone_changed = other.clone_changed};
+      if (other.source_now != name) published = origins_.insert(published + 1, other);
+      if (!goes_by_ids_) return;
+    }
+    // The origins of the source and of its heir may have become the same.
+    if (goes_by_ids_) origins_.erase(std::ranges::unique(origins_).begin(), origins_.end());
   }
 
   void NoteChangeOfSource(uint64_t name) {
@@ -158,8 +212,21 @@ class CloneOrigins::Follower {
       RequireNothingTakenBack(*replaced, name, spelling);
       origins.erase(origins.begin(), replaced);
       std::erase_if(origins, is_replaced);
+    } else if (!origins.empty() && origins.back().IsFrom(kUntold) && origins.back().clone_changed) {
+      RequireNoUntoldSource(name, spelling);
     }
     Keep(name, std::move(origins));
+  }
+
+  // Any table that this write has put aside, or that has a clone, may be one of the sources that were not kept.
+  void RequireNoUntoldSource(uint64_t name, const std::string& spelling) const {
+    const auto is_from_it = [&](const Origin& origin) { return origin.IsFrom(name); };
+    if (truncated_.contains(name) || (!vacated_.contains(name) && std::ranges::none_of(origins_, is_from_it))) return;
+    throw Error("55000",
+                "the clone comes from too long a line of clones to tell whether it would take back changes of table "
+                "\"{}\"; nothing was committed. To give up any such changes, TRUNCATE that table first in the same "
+                "transaction",
+                spelling);
   }
 
   void RequireNothingTakenBack(const Origin& replaced, uint64_t name, const std::string& spelling) const {
@@ -171,21 +238,24 @@ class CloneOrigins::Follower {
                 "place would take back the changes of \"{0}\"; nothing was committed. Keep both with ALTER TABLE ... "
                 "PUBLISH, or repair \"{0}\" itself. "
                 "To give those changes up, TRUNCATE it first in the same transaction (after UNDROP, if it is "
-                "dropped), or make it with CREATE OR REPLACE TABLE ... AS SELECT",
+                "dropped)",
                 spelling);
   }
 
   std::vector<Origin>& origins_;
   const FindSource& find_source_;
+  const bool goes_by_ids_;  // Writes of release 0.5.0 moved an origin with any table that had its source's name.
   std::vector<Origin> of_last_dropped_;
+  TableId last_dropped_ = kNoTable;
+  std::set<uint64_t> vacated_;      // The write has dropped or renamed tables of these names.
   std::map<TableId, Place> moved_;  // The write has renamed or dropped these tables.
   std::set<uint64_t> truncated_;    // The writer has given up these tables' rows.
 };
 
 CloneOrigins::CloneOrigins(const pb::CheckpointHead& head) {
   for (const pb::SavedCloneOrigin& saved : head.clone_origins()) {
-    origins_.push_back(
-        {saved.clone(), saved.source_then(), saved.source_now(), saved.clone_changed(), saved.source_changed()});
+    origins_.push_back({saved.clone(), saved.source_then(), saved.source_now(), saved.clone_changed(),
+                        saved.source_changed(), saved.awaits(), saved.follows_heir()});
   }
 }
 
@@ -197,12 +267,14 @@ void CloneOrigins::Save(pb::CheckpointHead& head) const {
     saved.set_source_now(origin.source_now);
     saved.set_clone_changed(origin.clone_changed);
     saved.set_source_changed(origin.source_changed);
+    saved.set_awaits(origin.awaits);
+    saved.set_follows_heir(origin.follows_heir);
   }
 }
 
 void CloneOrigins::Collect(const Tables& tables) {
   if (origins_.empty()) return;
-  absl::flat_hash_set<uint64_t> kept;
+  absl::flat_hash_set<uint64_t> kept = {kUntold};
   for (const Tables::Naming& naming : tables.Namings()) {
     const TableHistory* table = tables.Find(naming.table);
     if (table && table->horizon() < naming.to) kept.insert({naming.table, HashOf(naming.name)});
@@ -213,7 +285,7 @@ void CloneOrigins::Collect(const Tables& tables) {
 }
 
 void CloneOrigins::Follow(const pb::Write& write, const FindSource& find_source) {
-  Follower follower(origins_, find_source);
+  Follower follower(origins_, find_source, write.rules());
   for (const pb::Operation& operation : write.operations()) follower.Add(operation);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/checkpoint.pb.h"
+#include "catalog/tables/lineage.h"
 #include "catalog/tables/tables.h"
 
 namespace varve::catalog {
@@ -15,16 +16,19 @@ namespace varve::catalog {
 // For example, `trial` is cloned from `sales` and repaired, while a job loads into `sales`. Neither CREATE OR REPLACE
 // ... CLONE nor a rename can then put `trial` in the place of `sales`. A backup that was never changed can go back.
 //
-// It goes by names, as jobs do. So a table that takes over the source's name counts as a change of the source.
+// An origin guards the name that the source had when the clone was made, and the one that it has now or was dropped
+// under. Only the source itself, known by its ID, takes the second along. A table that takes over either name counts as
+// a change of the source, since jobs go by names.
 class CloneOrigins {
  public:
-  // A clone of a clone remembers this many of the tables before it.
-  static constexpr size_t kMostOrigins = 8;
+  // A clone of a clone has this many origins, and one more that stands for all earlier ones.
+  static constexpr size_t kMostOrigins = 64;
 
   // What has become of a table whose committed version a write clones.
   struct Source {
     std::optional<NameKey> name;  // It has none if it is dropped.
     bool changed_unseen = false;  // It has changed since the writer's snapshot.
+    Lineage::Member holder;       // This is the table itself, or the last that has replaced it or brought it back.
   };
   using FindSource = std::function<Source(TableId)>;
 
@@ -46,7 +50,11 @@ class CloneOrigins {
     uint64_t source_now = 0;  // This follows the source's renames.
     bool clone_changed = false;
     bool source_changed = false;
+    // Unless this is 0, whatever has the name `source_now` is a stranger, until the table with this ID is undropped.
+    TableId awaits = 0;
+    bool follows_heir = false;  // It follows the table that has replaced the source, and another origin the source.
 
+    bool operator==(const Origin&) const = default;
     bool IsFrom(uint64_t name) const { return source_then == name || source_now == name; }
   };
   class Follower;

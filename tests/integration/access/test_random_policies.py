@@ -11,6 +11,7 @@ import pytest
 from tests.integration.access.bound_sessions import outcome
 from tests.integration.store.test_backup import restore
 from tests.support.bucket import Bucket
+from tests.support.clone_rule import REFUSAL, CloneRule
 from tests.support.policy_model import History
 from tests.support.sessions import version
 from tools.local_cluster import wait_until
@@ -67,18 +68,23 @@ def play(cluster, seed, role, swaps=0):
             CREATE USER {role}_c PASSWORD 'p'; GRANT {role} TO {role}_u, {role}_c;
             GRANT READ ON SCHEMA {role} TO {role}_u; CREATE TABLE keys AS SELECT 'o' AS k, 'x' AS o;
             GRANT READ ON keys TO {role}_c""")
+        clones = CloneRule(dropped_tables_expire=True)
+        clones.follow("CREATE TABLE keys")
+        clones.commit(version(admin))
         with readers(cluster, history) as users:
             for step in range(1, STEPS + 1):
                 before = copy.deepcopy(history, {id(history.random): history.random})
                 statement, refusal = history.step(version(admin) + 1)
                 print(version(admin) + 1, statement, refusal)
                 try:
-                    admin.execute(statement)
+                    clones.follow(statement, admin.execute(statement).rowcount)
+                    clones.commit(version(admin))
                     got = None
                 except psycopg.Error as error:
                     got = error.sqlstate
-                    # The model does not follow which clones have changed, so it takes such a step back.
-                    if not refusal and "and its clone have both changed" in str(error):
+                    if not refusal and REFUSAL in str(error):
+                        clones.follow(statement)
+                        clones.refuse()
                         history = before
                         continue
                 assert got == refusal

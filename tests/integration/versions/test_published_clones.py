@@ -1,10 +1,13 @@
 """A clone may not take the place of its source if both have changed since it was made."""
 
 import itertools
+import os
+import random
 
 import psycopg
 import pytest
 
+from tests.support.clone_rule import REFUSAL, CloneRule
 from tests.support.sessions import rows, sqlstate, version
 
 CLUSTER_OPTIONS = {"workers": 1}
@@ -161,3 +164,57 @@ def test_a_clone_is_checked_that_was_made_under_its_renamed_source_s_old_name(db
     db.execute(f"CREATE TABLE sales CLONE sales AT (VERSION => {version(db) - 1})")
     play(db, f"{REPAIR} | {LOAD}")
     assert sqlstate(db, "CREATE OR REPLACE TABLE trial CLONE sales") == "55000"
+
+
+@pytest.mark.parametrize(
+    "stranger", ["CREATE TABLE {0} (n INT)", "CREATE TABLE x (n INT); ALTER TABLE x RENAME TO {0}"]
+)
+def test_a_stranger_under_the_source_s_name_takes_no_origin_along(db, stranger):
+    play(db, f"ALTER TABLE sales RENAME TO revenue | {REPAIR} | {LOAD.replace('sales', 'revenue')}")
+    play(db, f"DROP TABLE revenue | {stranger.format('revenue')} | ALTER TABLE revenue RENAME TO report")
+    play(db, "CREATE OR REPLACE TABLE report CLONE trial | UNDROP TABLE revenue")
+    assert sqlstate(db, "CREATE OR REPLACE TABLE revenue CLONE trial") == "55000"
+    db.execute("ALTER TABLE revenue RENAME TO income")
+    assert sqlstate(db, "CREATE OR REPLACE TABLE income CLONE trial") == "55000"
+
+
+@pytest.mark.parametrize("depth", [9, 70])
+def test_no_line_of_clones_is_too_long_to_count(db, depth):
+    play(db, f"{REPAIR} | {LOAD} | ALTER TABLE trial RENAME TO c0")
+    db.execute("; ".join(f"CREATE TABLE c{n + 1} CLONE c{n}" for n in range(depth)))
+    db.execute(f"ALTER TABLE c{depth} RENAME TO trial")
+    assert sqlstate(db, REPLACE) == "55000"
+    db.execute(f"TRUNCATE sales; {REPLACE}")
+
+
+def random_statement(choose, clones):
+    name, other = choose.choice("abcd"), choose.choice(sorted(clones.live))
+    made = [f"CREATE OR REPLACE TABLE {name} CLONE {other}"] * 3 + [f"CREATE OR REPLACE TABLE {name} (n INT)"]
+    if name in clones.live:
+        drops = [f"DROP TABLE {name}"] * 3 if len(clones.live) > 1 else []
+        return choose.choice([f"INSERT INTO {name} VALUES (1)"] * 6 + made + drops)
+    was_dropped = any(table.name == name for table in clones.tables.values())
+    return choose.choice(
+        [f"ALTER TABLE {other} RENAME TO {name}"] * 4 + [f"UNDROP TABLE {name}"] * 4 * was_dropped + made
+    )
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("VARVE_CLONE_SEEDS", "3"))))
+def test_random_names_are_refused_just_where_that_is_due(db, seed):
+    choose, clones, due = random.Random(seed), CloneRule(), 0
+    clones.follow("CREATE TABLE a (n INT)")
+    db.execute("CREATE TABLE a (n INT)")
+    clones.commit(version(db))
+    for _ in range(300):
+        print(statement := random_statement(choose, clones))
+        clones.follow(statement, 1)
+        due += clones.is_due
+        try:
+            db.execute(statement)
+        except psycopg.errors.ObjectNotInPrerequisiteState as error:
+            if REFUSAL not in str(error):
+                raise
+            clones.refuse()
+        else:
+            clones.commit(version(db))
+    assert due > 0

@@ -9,6 +9,7 @@ from collections import Counter
 import psycopg
 import pytest
 
+from tests.support.clone_rule import REFUSAL, CloneRule
 from tests.support.past_model import History
 from tests.support.sessions import answer, commit, version
 
@@ -86,19 +87,23 @@ def test_users_get_what_is_open_and_nothing_else(cluster, seed, swaps):
         admin = stack.enter_context(cluster.connect())
         admin.execute(f"SET masks = {'always' if seed % 3 else 'never'}")
         first = commit(admin, "; ".join(history.setup()))
+        clones = CloneRule()
         users = {user: stack.enter_context(cluster.connect(user=user, password="p")) for user in history.users}
         for _ in range(STEPS):
             before = copy.deepcopy(history, {id(chance): chance})
             statement = history.step(version(admin) + 1)
             print(history.version, statement)
             try:
-                assert commit(admin, statement) == history.version
+                clones.follow(statement, admin.execute(statement).rowcount)
             except psycopg.errors.ObjectNotInPrerequisiteState as error:
-                # The model does not follow which clones have changed, so it takes such a step back.
-                if "and its clone have both changed" not in str(error):
+                if REFUSAL not in str(error):
                     raise
+                clones.follow(statement)
+                clones.refuse()
                 history = before
                 continue
+            assert version(admin) == history.version
+            clones.commit(history.version)
             check_changes(admin, history, first)
             listed = answer(admin, f"FROM sys.grants WHERE starts_with(user_name, 'h{seed}_')")
             assert set(listed) == history.listed_grants()

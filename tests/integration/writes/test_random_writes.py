@@ -16,6 +16,7 @@ import psycopg
 import pytest
 
 from tests.support import table_model as m
+from tests.support.clone_rule import REFUSAL as CHANGED_CLONE
 from tests.support.sessions import version
 
 TABLES = ["a", "b", "c"]
@@ -24,7 +25,6 @@ TYPES = {23: "INTEGER", 20: "BIGINT"}
 WRITERS, LEAST_WRITES_EACH, LEASE_S = 4, 150, 2
 # What a statement may be told when another has changed its table.
 REFUSALS = {"40001", "42P01", "42P07", "42701", "42703", "23502"}
-CHANGED_CLONE = "and its clone have both changed"  # Such a clone may not take its source's place.
 COLLECTED = {"72000", "58P01"}
 FAULT_ERRORS = {None, "40003", "57P01", "57P03"}  # None: the connection was lost.
 COUNT_MASKS = "SELECT count(mask_key) FROM sys.files"
@@ -251,11 +251,18 @@ def replay(cluster, writes):
         if request in committed:
             assert outcome in (None, committed[request]), f"{statements} got {outcome}, but made {committed[request]}"
         elif isinstance(outcome, int):
-            trial = m.Model()
-            trial.versions = model.versions[: outcome + 1]
+            trial = model.at(outcome)
             trial.commit(statements)
             assert trial.tables == model.versions[outcome], f"{statements} was acknowledged, but made no version"
     return model, [writes[request][0] for request in committed]
+
+
+def add_later_compactions(cluster, model):
+    """The background may have replaced the model's last version since the replay, so that it could expire."""
+    query = f"SELECT DISTINCT version, operation FROM sys.history WHERE version > {model.version} ORDER BY 1"
+    for number, operation in cluster.sql(query):
+        assert (number, operation) in ((model.version + 1, "COMPACT"), (model.version + 1, "OPTIMIZE"))
+        model.commit([])
 
 
 def check(model, table, at, found):
@@ -288,11 +295,12 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
     with cluster.connect() as connection:
         reads += [(name, at, read(connection, name, at)) for at in range(model.version + 1) for name in TABLES]
     masked += sum(count_masked_files(cluster, at) for at in range(0, model.version, 5))
+    add_later_compactions(cluster, model)
     for table, at, found in reads:
         check(model, table, at, found)
     for statements, before, moment in (refused for client in clients for refused in client.refused_clones):
         met = [before, *(at for at, committed in model.times.items() if at > before and committed <= moment)]
-        assert any(model.would_publish(at, statements) for at in met), f"{statements} publishes no changed clone"
+        assert any(model.may_refuse_clone(at, statements) for at in met), f"{statements} publishes no changed clone"
     times = cluster.sql("SELECT epoch(min(committed_at)) FROM sys.history GROUP BY version ORDER BY version")
     pins.check(model, [moment for (moment,) in times[: model.version]])
 
