@@ -11,6 +11,11 @@ namespace {
 using catalog::pb::Column;
 using Verb = sql::ColumnChange::Verb;
 
+// Unlike a rebuild of the table, this keeps the other columns' defaults and constraints.
+constexpr std::string_view kWayRound =
+    "in one transaction, add a column of the new type with the same default and constraints, fill it by UPDATE, drop "
+    "this one and rename the new one";
+
 void Widen(Column& column, const Column& to) {
   const std::string& type = to.type();
   const auto limit = [](const Column& of) { return of.max_characters() == 0 ? UINT32_MAX : of.max_characters(); };
@@ -20,16 +25,13 @@ void Widen(Column& column, const Column& to) {
   const bool repads =
       column.is_padded() ? stores_padding && (!to.is_padded() || limit(to) != limit(column)) : to.is_padded();
   if (limit(to) < limit(column) || repads) {
-    throw Error(sqlstate::kNotSupported,
-                "column \"{}\" cannot get a shorter length or another padding in place; use CREATE OR REPLACE TABLE "
-                "... AS SELECT with a cast",
-                column.name());
+    throw Error(sqlstate::kNotSupported, "column \"{}\" cannot get a shorter length or another padding in place; {}",
+                column.name(), kWayRound);
   }
   const auto places = [](const Column& of) { return of.has_time_places() ? of.time_places() : UINT32_MAX; };
   if (type == column.type() && places(to) < places(column)) {
-    throw Error(sqlstate::kNotSupported,
-                "column \"{}\" cannot get fewer places in place; use CREATE OR REPLACE TABLE ... AS SELECT with a cast",
-                column.name());
+    throw Error(sqlstate::kNotSupported, "column \"{}\" cannot get fewer places in place; {}", column.name(),
+                kWayRound);
   }
   to.has_time_places() ? column.set_time_places(to.time_places()) : column.clear_time_places();
   column.set_max_characters(to.max_characters());
@@ -37,8 +39,8 @@ void Widen(Column& column, const Column& to) {
   if (!sql::IsWidening(column.type(), type) || (to.keeps_places() && !column.keeps_places())) {
     throw Error(sqlstate::kNotSupported,
                 "column \"{}\" cannot change from {} to {}: only integers, FLOAT and the precision of a DECIMAL can be "
-                "widened in place; use CREATE OR REPLACE TABLE ... AS SELECT with a cast",
-                column.name(), column.type(), type);
+                "widened in place; {}",
+                column.name(), column.type(), type, kWayRound);
   }
   if (to.keeps_places() && type == column.type()) return;
   column.clear_keeps_places();
