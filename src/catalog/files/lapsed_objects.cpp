@@ -57,6 +57,17 @@ bool FamilyLoads::Bars(const ObjectRecord& own, const ObjectName& object) const 
          std::ranges::any_of(lapsed, [&](const ObjectSet& set) { return is_too_early(set.FirstLoad(object)); });
 }
 
+std::vector<Entry> FamilyLoads::Doubts(const ObjectRecord& own, Version at) const {
+  if (own.rows_as_of() == 0) return {};
+  std::vector<Entry> doubts;
+  for (const auto& record : records) doubts.append_range(record->FirstLoads());
+  for (const ObjectSet& set : lapsed) doubts.append_range(set.Entries());
+  const Version last = std::min(at, own.rows_as_of());
+  std::erase_if(doubts, [&](const Entry& entry) { return entry.version > last || own.Find(entry.name); });
+  if (has_lost_some) doubts.push_back({ObjectRecord::kGap, 1});
+  return doubts;
+}
+
 void FamilyLoads::Merge(const FamilyLoads& other) {
   names.insert_range(other.names);
   records.append_range(other.records);
@@ -76,6 +87,11 @@ FamilyLoads FamilyChanges::LoadsOf(const TableName& name, const Committed& commi
   }
   for (const LeftRecord& one : left) {
     if (one.record && family.names.contains(one.name)) family.records.push_back(one.record);
+  }
+  for (const auto& [clone, doubts] : inherited) {
+    if (!family.names.contains(clone)) continue;
+    family.lapsed.push_back(doubts);
+    family.has_lost_some |= doubts.FirstLoad(ObjectRecord::kGap).has_value();
   }
   for (const auto& [table, record] : changed) {
     if (family.names.contains(table)) family.records.push_back(record);

@@ -16,7 +16,8 @@
 // RELOAD, or the table has just the rows of a version from before the object's first load.
 //
 // For example, `sales` loads a.csv, and then a copy of its rows is renamed to `sales`. The copy has no record, so a.csv
-// has lapsed for it, and the next job stops where it would double those rows.
+// has lapsed for it, and the next job stops where it would double those rows. A clone of the copy has the same rows, so
+// a.csv lapses for its family too.
 namespace varve::catalog {
 
 // A set of objects that never changes. The version of each entry is the object's ObjectRecord::FirstLoad.
@@ -39,6 +40,8 @@ class ObjectSet {
 struct FamilyLoads {
   // Tells whether ONLY_NEW must refuse an object that `own`, the record of one of its tables, lacks.
   bool Bars(const ObjectRecord& own, const ObjectName& object) const;
+  // Returns what it bars for a table with that record at that version, with ObjectRecord::kGap if that may be anything.
+  std::vector<ObjectRecord::Entry> Doubts(const ObjectRecord& own, Version at) const;
   bool HasGap() const;
   void Merge(const FamilyLoads& other);
 
@@ -63,6 +66,7 @@ struct FamilyChanges {
   FamilyLoads LoadsOf(const TableName& name, const Committed& committed) const;
 
   std::vector<LeftRecord> left;
+  std::vector<std::pair<NameKey, ObjectSet>> inherited;  // These clones have their sources' doubts.
   std::vector<std::pair<NameKey, std::vector<ObjectName>>> forgotten;
   std::vector<std::pair<NameKey, std::shared_ptr<const ObjectRecord>>> changed;  // These tables are still there.
 };

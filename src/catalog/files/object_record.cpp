@@ -129,6 +129,15 @@ std::vector<Entry> ObjectRecord::Entries() const {
   return entries;
 }
 
+std::vector<Entry> ObjectRecord::TakenAfter(Version version) const {
+  std::vector<Entry> entries = Merged(runs_);
+  std::erase_if(entries, [&](const Entry& entry) {
+    return entry.version <= version || !entry.is_had() || entry.note == kRenewed;
+  });
+  entries.erase(std::ranges::unique(entries, {}, &Entry::name).begin(), entries.end());
+  return entries;
+}
+
 bool ObjectRecord::has_objects() const {
   for (const Run& run : runs_ | std::views::reverse) {
     for (size_t i = 0; i < run.size(); ++i) {
@@ -287,18 +296,26 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, 
   Renew(record, change);
   const bool is_ordered = number > 0 && keeps_past_ && !record.Find(ObjectRecord::kGap);
   std::vector<Entry> taken;
+  std::vector<Entry> repeated;
   for (Entry& entry : TakenBy(change)) {
     const std::optional<Entry> had = record.Find(entry.name);
     if (had && change.must_be_new()) {
       throw Error(sqlstate::kWriteConflict, "another load took some of these objects meanwhile; nothing was committed");
     }
     if (is_ordered && !entry.is_unread() && !record.FindOldest(entry.name))
-      entry.first_load = std::min(number, ObjectRecord::kLastLoadNumber);
+      entry.note = std::min(number, ObjectRecord::kLastLoadNumber);
+    if (notes_loads_ && change.must_be_new() && !change.reloads()) entry.note = ObjectRecord::kFoundNew;
+    const bool is_read = entry.is_had() && !entry.is_unread() && entry.name != ObjectRecord::kGap;
     // A mark does not undo that rows came from the object.
     if (had && entry.is_unread() && !had->is_unread())
       entry.digest = had->content() == entry.content() ? had->digest : 0;
-    if (entry.tag != (had ? had->tag : 0) || (had && had->is_unread() != entry.is_unread())) taken.push_back(entry);
+    if (entry.tag != (had ? had->tag : 0) || (had && had->is_unread() != entry.is_unread())) {
+      taken.push_back(entry);
+    } else if (notes_loads_ && is_read) {
+      repeated.push_back(entry);
+    }
   }
+  Supersede(record, std::move(repeated));
   if (change.must_be_new() && !taken.empty() && entries_ + taken.size() > ObjectRecords::kMostEntries) {
     throw Error(sqlstate::kLimitExceeded,
                 "all tables together may remember {} loaded objects, and these would be more; nothing was loaded. "
@@ -310,7 +327,7 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, 
 
 void ObjectRecorder::Restore(ObjectRecord& record, const ObjectRecord& past) {
   std::vector<Entry> way = record.WayTo(past);
-  for (Entry& entry : way) entry.first_load = 0;
+  for (Entry& entry : way) entry.note = 0;
   if (keeps_past_) {
     const auto lacking = std::ranges::stable_partition(way, &Entry::is_had);
     Forget(record, std::ranges::to<std::vector>(lacking));
@@ -319,18 +336,24 @@ void ObjectRecorder::Restore(ObjectRecord& record, const ObjectRecord& past) {
   AddOrLeaveGap(record, std::move(way));
 }
 
-// The old entries go as forgotten ones do, so this takes no room. No load can be misled, so it is no conflict.
 void ObjectRecorder::Renew(ObjectRecord& record, const pb::ObjectChange& change) const {
-  std::vector<Entry> old;
   std::vector<Entry> renewed;
   for (int i = 0; i + 3 < change.renewed_size(); i += 4) {
     const std::optional<Entry> had = record.Find({change.renewed(i), change.renewed(i + 1)});
     if (!had) continue;
-    old.push_back({had->name, ObjectRecord::kForgotten});
     renewed.push_back({.name = had->name, .tag = change.renewed(i + 2), .digest = change.renewed(i + 3)});
+    if (notes_loads_) renewed.back().note = ObjectRecord::kRenewed;
   }
+  Supersede(record, std::move(renewed));
+}
+
+// The old entries go as forgotten ones do, so this takes no room. No load can be misled, so it is no conflict.
+void ObjectRecorder::Supersede(ObjectRecord& record, std::vector<Entry> entries) const {
+  std::vector<Entry> old;
+  old.reserve(entries.size());
+  for (const Entry& entry : entries) old.push_back({entry.name, ObjectRecord::kForgotten});
   record.Add(std::move(old), version_);
-  record.Add(std::move(renewed), version_);
+  record.Add(std::move(entries), version_);
 }
 
 void ObjectRecorder::Forget(ObjectRecord& record, std::vector<Entry> entries) {

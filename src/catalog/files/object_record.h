@@ -33,6 +33,9 @@ class ObjectRecord {
 
   // Release 0.4.0 gave this number to all of a transaction's later loads.
   static constexpr uint64_t kLastLoadNumber = 15;
+  // These are the notes of entries that releases after 0.5.0 make. Others have 0.
+  static constexpr uint64_t kFoundNew = 1;  // ONLY_NEW loaded it, without RELOAD.
+  static constexpr uint64_t kRenewed = 2;   // It was stored again with the same content, and not loaded.
 
   struct Entry {
     bool is_had() const { return tag != 0 && tag != kForgotten; }
@@ -43,8 +46,8 @@ class ObjectRecord {
     ObjectName name;
     uint64_t tag = 0;
     Version version : 36 = 0;
-    // Only 0.4.0 set this: if the table first got the object's rows in that version, by which of its loads, from 1.
-    uint64_t first_load : 4 = 0;
+    // Release 0.4.0 noted by which of that version's loads, from 1, the table first got the object's rows.
+    uint64_t note : 4 = 0;
     uint64_t digest : 24 = 0;  // Of the content that was read, if that is known.
   };
   // A table has had this if it may have had objects for which there was no room.
@@ -68,6 +71,9 @@ class ObjectRecord {
   std::vector<Entry> FirstLoads() const;
   // These come in the order of their names, and for each name the newest first.
   std::vector<Entry> EntriesOfAllVersions() const { return Merged(runs_); }
+  // Returns the newest load or mark of each object after that version, even if it has been forgotten since. They come
+  // in the order of their names.
+  std::vector<Entry> TakenAfter(Version version) const;
   ObjectRecord At(Version version) const;
   // What Add must be given for this to say what `wanted` does.
   std::vector<Entry> WayTo(const ObjectRecord& wanted) const;
@@ -174,8 +180,9 @@ class ObjectRecords {
 class ObjectRecorder {
  public:
   // Without `keeps_past`, it does what 0.3.0 did: forgetting changes all versions, and a restore is no forgetting.
-  ObjectRecorder(size_t entries, Version version, bool keeps_past)
-      : entries_(entries), version_(version), keeps_past_(keeps_past) {}
+  // Without `notes_loads`, it does what 0.5.0 did: a load of an object that the record has leaves no trace.
+  ObjectRecorder(size_t entries, Version version, bool keeps_past, bool notes_loads = false)
+      : entries_(entries), version_(version), keeps_past_(keeps_past), notes_loads_(notes_loads) {}
 
   // Throws 40001 or 54000 only for objects that must be new. If there is no room for others, it records a gap.
   // Only the replay of 0.4.0 gives a `number`, which counts the write's loads from 1.
@@ -184,12 +191,14 @@ class ObjectRecorder {
 
  private:
   void Renew(ObjectRecord& record, const pb::ObjectChange& change) const;
+  void Supersede(ObjectRecord& record, std::vector<ObjectRecord::Entry> entries) const;
   void Forget(ObjectRecord& record, std::vector<ObjectRecord::Entry> entries);
   void AddOrLeaveGap(ObjectRecord& record, std::vector<ObjectRecord::Entry> entries);
 
   size_t entries_;
   Version version_;
   bool keeps_past_;
+  bool notes_loads_;
 };
 
 }  // namespace varve::catalog

@@ -160,8 +160,8 @@ Doubts::Moment Doubts::HadBy(const ObjectRecord& record, const Entry& object) {
   std::optional<Entry> had = record.FindOldest(object.name);
   if (had && had->content() != object.content()) had = record.Find(object.name);
   if (!had || had->content() != object.content() || object.name == ObjectRecord::kGap) return {kNever, 0};
-  const bool is_ordered = had->first_load != 0 && had->first_load != ObjectRecord::kLastLoadNumber;
-  return {had->version, is_ordered ? had->first_load : UINT64_MAX};
+  const bool is_ordered = had->note != 0 && had->note != ObjectRecord::kLastLoadNumber;
+  return {had->version, is_ordered ? had->note : UINT64_MAX};
 }
 
 bool Doubts::IsUndone(const ObjectRecord& earlier, const Entry& had) const {
@@ -195,8 +195,8 @@ const Doubts::Age& Doubts::AgeBy(const ObjectRecord& earlier) {
 bool Doubts::MayHaveCopy(const ObjectRecord& earlier, const Entry& first) {
   // A marked object's rows may have come at any time before.
   const std::optional<Entry> taken_back = dates_undone_marks_ ? own_.FindOldest(first.name) : std::nullopt;
-  const bool is_dated = first.first_load != 0 || (taken_back && taken_back->version == first.version);
-  const Moment came = is_dated ? Moment{first.version, first.first_load} : Moment{};
+  const bool is_dated = first.note != 0 || (taken_back && taken_back->version == first.version);
+  const Moment came = is_dated ? Moment{first.version, first.note} : Moment{};
   if (HasOtherRows(own_) && std::max(LastOtherRows(own_), own_.old_notes().named()) >= came[0]) return true;
   const Age& age = AgeBy(earlier);
   // What ONLY_NEW put beside these rows is no more a copy of them than what came in the same load.

@@ -55,10 +55,10 @@ class DraftBase {
   virtual std::optional<Compaction> CompactionAt(TableId table, Version at) const = 0;
   // Null for none.
   virtual std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const = 0;
-  // The rest is asked only at a commit. That alone is held to the bound on all tables' records, or is ever replayed.
   virtual std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& /*name*/, TableId /*except*/) const {
     return nullptr;
   }
+  // The rest is asked only at a commit. That alone is held to the bound on all tables' records, or is ever replayed.
   virtual const ObjectRecords* object_records() const { return nullptr; }
   virtual std::shared_ptr<const EarlierTables> earlier_tables() const { return nullptr; }
 };

@@ -69,9 +69,10 @@ FamilyLoads LoadsOfFamily(const State& state, const TableName& name, TableId exc
 }
 
 void ApplyFamilyChanges(State& state, const FamilyChanges& changes) {
-  if (changes.left.empty() && changes.forgotten.empty()) return;
+  if (changes.left.empty() && changes.forgotten.empty() && changes.inherited.empty()) return;
   LapsedObjects lapsed = *state.lapsed_objects;
-  // Forgetting comes first, since the write may have loaded such an object again before it dropped the table.
+  for (const auto& [name, doubts] : changes.inherited) Add(state, lapsed, name, {}, doubts.Entries());
+  // Forgetting comes before leaving, since the write may have loaded such an object again before it dropped the table.
   for (const auto& [name, objects] : changes.forgotten) lapsed.Forget(NamesOfFamily(state, name), objects);
   for (const LeftRecord& left : changes.left) {
     Add(state, lapsed, left.name, {left.new_name},

@@ -7,7 +7,7 @@
 namespace varve::catalog {
 
 ObjectDraft::ObjectDraft(const DraftBase& base, DraftTables& tables, Version writer_saw, uint32_t rules)
-    : base_(base), tables_(tables), writer_saw_(writer_saw) {
+    : base_(base), tables_(tables), writer_saw_(writer_saw), rules_(rules) {
   if (rules < 7) old_.emplace(*base.object_records(), base.earlier_tables(), new_version(), writer_saw, rules);
 }
 
@@ -24,7 +24,9 @@ ObjectRecord& ObjectDraft::ToChange(TableChange& change) const {
 
 ObjectRecorder& ObjectDraft::recorder() {
   const ObjectRecords* all = base_.object_records();
-  if (!recorder_) recorder_.emplace(all ? all->Counted().present() : 0, new_version(), /*keeps_past=*/true);
+  if (!recorder_)
+    recorder_.emplace(all ? all->Counted().present() : 0, new_version(), /*keeps_past=*/true,
+                      /*notes_loads=*/rules_ > 7);
   return *recorder_;
 }
 
@@ -47,8 +49,22 @@ void ObjectDraft::OnCreated(TableChange& created, const pb::Operation& operation
   if (old_) return old_->OnCreated(created, operation.clone().undrop());
   const pb::Operation::Clone& clone = operation.clone();
   if (clone.undrop() && KeyOf(NameOf(clone.source())) == KeyOf(created.definition.name)) return;
+  if (operation.has_clone() && rules_ > 7) InheritDoubts(created, clone);
   if (operation.has_clone()) return NoteArrival(created);
   if (created.definition.kind == pb::TABLE) ToChange(created).NoteRowsAsOf(0, new_version());
+}
+
+// The clone still has its source's record as it was.
+void ObjectDraft::InheritDoubts(const TableChange& clone, const pb::Operation::Clone& from) {
+  const TableName source = NameOf(from.source());
+  if (KeyOf(source) == KeyOf(clone.definition.name)) return;
+  const FamilyLoads family = Changes().LoadsOf(source, [&](const TableName& name) {
+    const auto committed = base_.LoadsOfFamily(name, /*except=*/0);
+    return committed ? committed : std::make_shared<FamilyLoads>(FamilyLoads{.names = {KeyOf(name)}});
+  });
+  std::vector<ObjectRecord::Entry> doubts =
+      family.Doubts(clone.objects ? *clone.objects : ObjectRecord(), from.has_version() ? from.version() : kNever);
+  if (!doubts.empty()) changes_.inherited.emplace_back(KeyOf(clone.definition.name), ObjectSet(std::move(doubts)));
 }
 
 void ObjectDraft::OnDropping(const TableChange& change) {
@@ -92,22 +108,31 @@ void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
   // Another load may have taken one of them before it was deleted and forgotten.
   if (objects.must_be_new() && change.base && base_.is_commit())
     RequireNoneForgotten(base_.ObjectsOf(change.base->definition()).get(), writer_saw_);
-  if (const auto had = objects.untaken_since() != 0 ? Of(change) : nullptr) {
-    for (const ObjectRecord::Entry& taken : TakenBy(objects)) {
-      const std::optional<ObjectRecord::Entry> own = had->Find(taken.name);
-      if (!own || own->version <= objects.untaken_since()) continue;
-      throw Error(sqlstate::kWriteConflict,
-                  "table \"{}\" and its clone have both loaded the same object, which the table did in version {}; "
-                  "nothing was committed",
-                  change.definition.name.name, Version{own->version});
-    }
-  }
+  if (objects.untaken_since() != 0) RequireUntaken(change, objects);
   ObjectRecord& record = ToChange(change);
   const ObjectRecord before = record;
   recorder().Load(record, objects);
   if (objects.must_be_new() && !objects.reloads() && base_.is_commit()) RequireNoneLapsed(change, before, objects);
   if (std::vector<ObjectName> forgotten = NamesForgottenBy(objects); !forgotten.empty())
     changes_.forgotten.emplace_back(KeyOf(change.definition.name), std::move(forgotten));
+}
+
+// Release 0.5.0 looked only at the objects that the table still had.
+void ObjectDraft::RequireUntaken(const TableChange& change, const pb::ObjectChange& objects) const {
+  const auto record = Of(change);
+  if (!record) return;
+  const std::vector<ObjectRecord::Entry> own =
+      rules_ > 7 ? record->TakenAfter(objects.untaken_since()) : record->Entries();
+  std::vector<ObjectRecord::Entry> published = TakenBy(objects);
+  if (rules_ > 7) published.append_range(ForgottenBy(objects));
+  for (const ObjectRecord::Entry& entry : published) {
+    const auto same = std::ranges::lower_bound(own, entry.name, {}, &ObjectRecord::Entry::name);
+    if (same == own.end() || same->name != entry.name || same->version <= objects.untaken_since()) continue;
+    throw Error(sqlstate::kWriteConflict,
+                "table \"{}\" and its clone have both loaded the same object, which the table did in version {}; "
+                "nothing was committed",
+                change.definition.name.name, Version{same->version});
+  }
 }
 
 // The writer has checked this too, but the table or its family may have changed since.

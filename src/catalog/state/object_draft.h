@@ -36,6 +36,8 @@ class ObjectDraft {
  private:
   Version new_version() const { return base_.version() + 1; }
   void Load(TableChange& change, const pb::ObjectChange& objects);
+  void InheritDoubts(const TableChange& clone, const pb::Operation::Clone& from);
+  void RequireUntaken(const TableChange& change, const pb::ObjectChange& objects) const;
   void RequireNoneLapsed(const TableChange& change, const ObjectRecord& before, const pb::ObjectChange& objects) const;
   void NoteUnknownRows(TableChange& change) const;
   void NoteArrival(TableChange& change) const;
@@ -46,6 +48,7 @@ class ObjectDraft {
   const DraftBase& base_;
   DraftTables& tables_;
   const Version writer_saw_;
+  const uint32_t rules_;
   std::optional<OldObjectDraft> old_;  // It takes every call if an earlier release logged the write.
   std::optional<ObjectRecorder> recorder_;
   FamilyChanges changes_;

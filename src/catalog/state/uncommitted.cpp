@@ -30,6 +30,9 @@ class SnapshotBase final : public DraftBase {
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const override {
     return snapshot_.ObjectsOf(table);
   }
+  std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& name, TableId except) const override {
+    return snapshot_.LoadsOfFamily(name, except);
+  }
 
   std::vector<TableName> Names() const override {
     std::vector<TableName> names;

@@ -11,9 +11,11 @@
 #include "coordinator/write/insertion.h"
 #include "coordinator/write/masking.h"
 #include "coordinator/write/policy_changes.h"
+#include "coordinator/write/publication_objects.h"
 #include "coordinator/write/row_change.h"
 #include "coordinator/write/table_options.h"
 #include "sql/engine/row_balance.h"
+#include "sql/engine/row_conflicts.h"
 
 namespace varve::coordinator {
 namespace {
@@ -58,6 +60,35 @@ void RequireReadableAs(const TableDefinition& earlier, const TableDefinition& la
               version, table.name.name);
 }
 
+std::vector<Column> ColumnsOnlyIn(const TableDefinition& table, const TableDefinition& other) {
+  std::vector<Column> columns = table.columns;
+  std::erase_if(columns, [&](const Column& column) { return FindColumn(other, column.id()); });
+  return columns;
+}
+
+// The history has a bound, so it may have forgotten the commit.
+std::optional<uint64_t> RowsRemovedBy(const catalog::State& state, catalog::TableId table, Version version) {
+  const auto is_earlier = [&](const catalog::pb::HistoryRecord& row) { return row.version() < version; };
+  for (const auto& row : state.history.items() | std::views::drop(state.history.CountLeading(is_earlier))) {
+    if (row.version() != version) break;
+    if (row.table_id() == table) return row.rows_removed();
+  }
+  return std::nullopt;
+}
+
+// This counts as a commit does. The operations tell only the rows that they add, and the row counts give the rest.
+std::optional<uint64_t> RowsRemovedBy(const Transaction& transaction, const catalog::Table& before,
+                                      const catalog::Table& after) {
+  uint64_t rows = before.row_count();
+  for (const Operation& operation : transaction.operations()) {
+    if (operation.table().id() != before.definition().id) continue;
+    if (operation.has_truncate() || operation.has_restore() || operation.rewrite().same_rows()) return std::nullopt;
+    for (const catalog::pb::NewFile& file : catalog::NewFilesOf(operation)) rows += file.file().row_count();
+    rows -= operation.rewrite().rows_carried();
+  }
+  return rows - after.row_count();
+}
+
 class Publication {
  public:
   Publication(Transaction& transaction, const WriteTools& tools, const sql::PublishClone& statement)
@@ -78,10 +109,13 @@ class Publication {
                   table_.name.name, clone_.name.name);
     }
     const bool takes_columns = !HaveSameColumns(base, clone_);
-    ambiguous_by_ = ColumnThatToldRowsApart(base, takes_columns ? clone_ : table_);
+    const std::vector<sql::Revision> of_clone = RevisionsOf(clone_, steps.front().first);
+    const sql::RowConflicts conflicts(tools_.services.engine, tools_.new_context, steps.front().first,
+                                      origin().version());
+    RequireNoConflict(conflicts, steps.front().first, of_clone, takes_columns);
+    StagePublishedObjects(transaction_, table_, clone_, origin().version());
     if (takes_columns) StageColumns();
-    StageObjects();
-    StageRows(steps);
+    StageRows(steps, conflicts, of_clone);
     if (takes_columns) StageNullability(/*not_null=*/true);
     Operation mark = NewOperation(clone_, kLabel);
     mark.mutable_mark_published();
@@ -124,8 +158,7 @@ class Publication {
 
   // Gives the clone before and after each stretch between its compactions. The first begins with its source.
   std::vector<std::pair<TablePtr, TablePtr>> StepsOfClone() const {
-    const catalog::Catalog newest = tools_.services.meta.CopyCatalog();
-    const catalog::TableHistory* history = newest.state().tables.Find(clone_.id);
+    const catalog::TableHistory* history = newest_.state().tables.Find(clone_.id);
     if (!history) throw Error(sqlstate::kVersionExpired, "\"{}\" has left retention", clone_.name.name);
     const Version now = transaction_.version();
     TablePtr start = Past(table_, origin().version());
@@ -143,15 +176,69 @@ class Publication {
     return steps;
   }
 
-  // Rows that differed only in a dropped column are now equal. If both sides have taken one of those, nothing shows
-  // whether it was the same. This gives such a column, if the table has had more than loads since the clone was made.
-  std::optional<std::string> ColumnThatToldRowsApart(const TableDefinition& base, const TableDefinition& result) const {
-    const TablePtr table = transaction_.Find(table_.name);
-    if (table->files().committed && table->files().rows_revised <= origin().version()) return std::nullopt;
-    for (const Column& column : base.columns) {
-      if (!FindColumn(result, column.id())) return column.name();
+  // Gives them in their order, for the table or the clone, and with those of this transaction.
+  std::vector<sql::Revision> RevisionsOf(const TableDefinition& side, const TablePtr& base) const {
+    std::vector<sql::Revision> revisions;
+    TablePtr last = Past(side, transaction_.version());
+    if (const TablePtr staged = transaction_.Find(side.name); !staged->last_change())
+      revisions.push_back({last, staged, RowsRemovedBy(transaction_, *last, *staged)});
+    const Version created = newest_.state().tables.Find(side.id)->created();
+    while (last != base && last->files().rows_revised > origin().version()) {
+      const Version version = last->files().rows_revised;
+      last = version == created ? base : Past(side, version - 1);
+      revisions.push_back({last, Past(side, version), RowsRemovedBy(newest_.state(), side.id, version)});
     }
-    return std::nullopt;
+    std::erase_if(revisions, [](const sql::Revision& revision) {
+      const catalog::FileDiff diff = catalog::DiffFiles(revision.before.get(), revision.after.get());
+      return diff.added.empty() && diff.removed.empty();
+    });
+    std::ranges::reverse(revisions);
+    for (const sql::Revision& revision : revisions) {
+      RequireReadableAs(base->definition(), revision.after->definition());
+      RequireReadableAs(revision.before->definition(), revision.after->definition());
+    }
+    return revisions;
+  }
+
+  // This comes before any column goes or any row is netted, since either may hide what both sides have done.
+  void RequireNoConflict(const sql::RowConflicts& conflicts, const TablePtr& base,
+                         const std::vector<sql::Revision>& of_clone, bool takes_columns) {
+    const TableDefinition& altered = takes_columns ? clone_ : table_;
+    const TableDefinition& steady = takes_columns ? table_ : clone_;
+    const std::vector<Column> dropped = ColumnsOnlyIn(base->definition(), altered);
+    const bool may_conflict = !of_clone.empty() || (takes_columns && !dropped.empty());
+    const std::vector<sql::Revision> of_table = may_conflict ? RevisionsOf(table_, base) : std::vector<sql::Revision>();
+    const std::vector<sql::Revision>& of_steady = takes_columns ? of_table : of_clone;
+    for (const sql::Revision& revision : of_steady) RequireReadableAs(revision.after->definition(), steady);
+    if (const auto shared = conflicts.FindChangedByBoth(of_steady, takes_columns ? of_clone : of_table))
+      RefuseSharedRows(*shared);
+    const TablePtr rows = transaction_.Find(steady.name);
+    if (const auto column = conflicts.FindWritten(*rows, of_steady, dropped)) {
+      throw Error(
+          sqlstate::kWriteConflict,
+          "\"{}\" has dropped the column \"{}\", in which \"{}\" has written values since the clone was made; "
+          "nothing was published. Change the columns of \"{}\" itself, and repeat any other changes on a new clone",
+          altered.name.name, *column, steady.name.name, table_.name.name);
+    }
+    if (takes_columns && !dropped.empty()) transaction_.NoteReads({table_.id});
+    const std::vector<Column> added = ColumnsOnlyIn(altered, base->definition());
+    if (const int64_t count = added.empty() ? 0 : conflicts.CountNewRows(*rows); count > 0) {
+      for (const Column& column : added) {
+        tools_.notices.push_back(fmt::format(
+            "the new column \"{}\" has its default in {} row{} that \"{}\" has gained since the clone was made",
+            column.name(), count, count == 1 ? "" : "s", steady.name.name));
+      }
+    }
+  }
+
+  [[noreturn]] void RefuseSharedRows(const sql::RowConflicts::SharedRows& shared) const {
+    throw Error(sqlstate::kWriteConflict,
+                "both \"{}\" and its clone \"{}\" have changed or deleted {} of the same rows, such as the one that "
+                "had {}; nothing was published. {}Repeat the changes on a new clone",
+                table_.name.name, clone_.name.name, shared.count, shared.example,
+                shared.may_be_carried ? "An update gave rows values that rows had before, so the other rows of their "
+                                        "load and file count too. "
+                                      : "");
   }
 
   // A column becomes NOT NULL only once the rows have followed.
@@ -179,29 +266,32 @@ class Publication {
     DefinitionWriter(transaction_, tools_).Stage(sql::Definition{.action = std::move(alter)});
   }
 
-  void StageObjects() {
-    const auto of_clone = transaction_.committed().ObjectsOf(clone_);
-    if (!of_clone) return;
-    const auto of_table = transaction_.committed().ObjectsOf(table_);
-    const catalog::ObjectRecord base = of_table ? of_table->At(origin().version()) : catalog::ObjectRecord();
-    Operation operation = NewOperation(table_, kLabel);
-    catalog::pb::ObjectChange& objects = *operation.mutable_append()->mutable_objects();
-    objects.set_untaken_since(origin().version());
-    for (const catalog::ObjectRecord::Entry& entry : base.WayTo(*of_clone)) {
-      if (!entry.is_had()) continue;
-      for (const uint64_t part : {entry.name[0], entry.name[1], entry.tag}) objects.add_taken(part);
-      objects.add_digests(entry.digest);
-    }
-    if (!objects.taken().empty()) transaction_.Stage({operation});
+  // A row that the clone has changed may have cancelled out against another's new values. It is taken and written back
+  // all the same, so that a racing commit, or a later publication, conflicts with it.
+  void Condense(sql::RowBalance& balance, const sql::RowConflicts& conflicts,
+                const std::vector<sql::Revision>& of_clone) {
+    // No commit names these files, so they are given up with the transaction.
+    const auto write = [&](const sql::Probe& rows) {
+      return Insertion(tools_, transaction_, rows, {}).Write(balance.condensed());
+    };
+    NewFiles files = write(balance.Condensation());
+    balance.Condense(files);
+    const uint64_t net = balance.CountRemoved(tools_.services.engine, tools_.new_context());
+    uint64_t gross = 0;
+    for (const sql::Revision& revision : of_clone) gross += revision.removed_rows.value_or(net + 1);
+    if (gross <= net) return;
+    files.append_range(
+        write(balance.RemovedAndAdded(conflicts.ChangedRows(of_clone, transaction_.Require(table_.name).columns))));
+    balance.Condense(files);
   }
 
-  void StageRows(const std::vector<std::pair<TablePtr, TablePtr>>& steps) {
+  void StageRows(const std::vector<std::pair<TablePtr, TablePtr>>& steps, const sql::RowConflicts& conflicts,
+                 const std::vector<sql::Revision>& of_clone) {
     const TablePtr before = transaction_.Find(table_.name);
     sql::RowBalance balance(*before);
     for (const auto& [earlier, later] : steps) balance.Add(*earlier, *later);
     if (balance.has_removals()) {
-      // No commit names these files, so they are given up with the transaction.
-      balance.Condense(Insertion(tools_, transaction_, balance.Condensation(), {}).Write(balance.condensed()));
+      Condense(balance, conflicts, of_clone);
       StageRemoval(balance, before->row_count());
     }
     // What the removal has done is owed no more. If it took too many copies of a row, the others are owed back.
@@ -212,10 +302,9 @@ class Publication {
     for (const catalog::pb::NewFile& file : files) missing += static_cast<int64_t>(file.file().row_count());
     if (missing != 0) {
       throw Error(sqlstate::kWriteConflict,
-                  "both \"{}\" and its clone \"{}\" have changed or deleted {} of the same rows, such as the one that "
-                  "had {}; nothing was published",
-                  table_.name.name, clone_.name.name, missing,
-                  balance.DescribeRemoved(tools_.services.engine, tools_.new_context()));
+                  "\"{}\" lacks {} of the rows that its clone \"{}\" has changed or deleted; nothing was published. "
+                  "Repeat the changes on a new clone",
+                  table_.name.name, missing, clone_.name.name);
     }
     // This is no append, since the rows keep their earlier _loaded_version.
     transaction_.Stage({RewriteOperation(table_, kLabel, {}, files)});
@@ -224,13 +313,6 @@ class Publication {
   void StageRemoval(const sql::RowBalance& balance, uint64_t table_rows) {
     auto removal = balance.Removal(tools_.services.engine, tools_.new_context());
     if (!removal) return;
-    if (ambiguous_by_) {
-      throw Error(
-          sqlstate::kWriteConflict,
-          "both \"{}\" and its clone \"{}\" have changed or deleted rows, and without the dropped column \"{}\" "
-          "nothing shows whether they are the same; nothing was published",
-          table_.name.name, clone_.name.name, *ambiguous_by_);
-    }
     removal->verb = kLabel;
     WriteTools tools = tools_;
     tools.new_context = [&] {
@@ -248,7 +330,7 @@ class Publication {
   const WriteTools& tools_;
   const TableDefinition table_;  // Both are as the statement found them.
   const TableDefinition clone_;
-  std::optional<std::string> ambiguous_by_;
+  const catalog::Catalog newest_ = tools_.services.meta.CopyCatalog();
 };
 
 }  // namespace

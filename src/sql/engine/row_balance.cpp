@@ -1,20 +1,18 @@
 #include "sql/engine/row_balance.h"
 
-#include <duckdb/common/types/data_chunk.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <ranges>
 
-#include "base/utf8.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "embedded/order_key.h"
-#include "sql/bind/changed_files.h"
+#include "sql/engine/changed_rows.h"
 #include "sql/hidden_columns.h"
-#include "sql/kernels/pipeline.h"
 
 namespace varve::sql {
 namespace {
@@ -23,8 +21,6 @@ namespace {
 constexpr catalog::ColumnId kCountColumn = catalog::kFirstPlacesColumn - 1;
 // Each key of a join costs a filter of the scan.
 constexpr size_t kKeysWithMostValues = 2;
-constexpr size_t kColumnsDescribed = 6;
-constexpr size_t kBytesOfDescribedValue = 40;
 
 std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); }
 
@@ -52,45 +48,19 @@ std::set<catalog::ColumnId> KeysOf(const catalog::Table& table) {
   return keys;
 }
 
-std::vector<duckdb::Value> FirstRow(Engine& engine, const Probe& query, StatementContext context) {
-  const std::unique_ptr<Cursor> rows = engine.Execute(query, std::move(context));
-  const duckdb::DataChunk* chunk = rows->NextChunk();
-  VARVE_CHECK(chunk != nullptr);
-  std::vector<duckdb::Value> values;
-  for (const duckdb::Vector& column : chunk->data) values.push_back(column.GetValue(0));
-  return values;
-}
-
 }  // namespace
 
 RowBalance::RowBalance(const catalog::Table& table) : written_(table.definition()), keys_(KeysOf(table)) {
   written_.columns.push_back(HiddenColumn(catalog::kLoadedVersionColumn));
-  scan_.set_table_name(written_.name.name);
   condensed_ = {.name = written_.name, .columns = written_.columns};
   condensed_.columns.emplace_back(HiddenColumn(kCountColumn)).set_absent_value("1");
   for (catalog::pb::Column& column : condensed_.columns) column.clear_not_null();
-  // Values are passed on as they are stored, and earlier rows need not meet today's constraints.
-  for (const catalog::pb::Column& stored : catalog::AsStored(condensed_).columns) {
-    catalog::pb::Column& column = *scan_.add_columns();
-    column.set_id(stored.id());
-    column.set_name(stored.name());
-    column.set_type(stored.type());
-    if (stored.has_absent_value()) column.set_absent_value(stored.absent_value());
-  }
-  *scan_.add_columns() = HiddenColumn(kChangeColumn);
+  scan_ = ScanOfChanges(condensed_);
 }
 
 void RowBalance::Add(const catalog::Table& before, const catalog::Table& after) {
-  const catalog::FileDiff diff = catalog::DiffFiles(&before, &after);
-  const auto add = [&](const std::vector<catalog::LiveFile>& files, int sign) {
-    for (const catalog::LiveFile& live : files) {
-      (*scan_.add_files() = live.file).set_change(sign);
-      scan_.set_estimated_rows(scan_.estimated_rows() + live.file.row_count());
-      has_removals_ |= sign < 0;
-    }
-  };
-  add(WithoutSharedRows(diff.removed, diff.added), -1);
-  add(WithoutSharedRows(diff.added, diff.removed), 1);
+  AddChanges(scan_, before, after);
+  has_removals_ |= std::ranges::contains(scan_.files(), -1, &catalog::pb::DataFile::change);
   net_rows_ += static_cast<int64_t>(after.row_count()) - static_cast<int64_t>(before.row_count());
 }
 
@@ -101,11 +71,8 @@ std::vector<size_t> RowBalance::ValuePlaces() const {
 }
 
 std::string RowBalance::Balances() const {
-  std::vector<std::string> compared = Aliases(ValuePlaces());
-  for (const size_t place : ValuePlaces()) {
-    if (kernels::HasLookalikes(embedded::ParseType(scan_.columns(static_cast<int>(place)).type())))
-      compared.push_back(fmt::format("c{}::VARCHAR", place));
-  }
+  std::vector<std::string> compared;
+  for (const size_t place : ValuePlaces()) compared.append_range(ComparedAt(scan_, place));
   return fmt::format("(SELECT {}, sum(change * c{})::BIGINT AS net FROM varve_changed_files(0) GROUP BY ALL)",
                      fmt::join(compared, ", "), count_place());
 }
@@ -123,6 +90,19 @@ void RowBalance::Condense(const std::vector<catalog::pb::NewFile>& files) {
     (*scan_.add_files() = written.file()).set_change(1);
     scan_.set_estimated_rows(scan_.estimated_rows() + written.file().row_count());
   }
+}
+
+uint64_t RowBalance::CountRemoved(Engine& engine, StatementContext context) const {
+  const std::string text =
+      fmt::format("SELECT coalesce(sum(-c{0}), 0)::BIGINT FROM varve_changed_files(0) WHERE c{0} < 0", count_place());
+  return RowsOf(engine, {text, {scan_}}, std::move(context)).at(0).at(0).GetValue<int64_t>();
+}
+
+Probe RowBalance::RemovedAndAdded(Probe rows) const {
+  std::vector<std::string> columns = Aliases(std::views::iota(0, scan_.columns_size() - 2));
+  columns.insert(columns.begin() + static_cast<ptrdiff_t>(count_place()), "unnest([-1, 1]::BIGINT[])");
+  rows.text = fmt::format("SELECT {} FROM ({})", fmt::join(columns, ", "), rows.text);
+  return rows;
 }
 
 std::optional<Change> RowBalance::Removal(Engine& engine, StatementContext context) const {
@@ -147,8 +127,10 @@ std::optional<Change> RowBalance::Removal(Engine& engine, StatementContext conte
     }
     conditions.push_back(fmt::format("hash({}) = hash({})", fmt::join(hashed_own, ", "), fmt::join(hashed_gone, ", ")));
     // The bounds skip files however many rows go, and keep the DELETE from conflicting with later loads.
-    const std::vector<duckdb::Value> found = FirstRow(
-        engine, {fmt::format("SELECT {} FROM {}", fmt::join(aggregates, ", "), gone), {scan_}}, std::move(context));
+    const std::vector<duckdb::Value> found =
+        RowsOf(engine, {fmt::format("SELECT {} FROM {}", fmt::join(aggregates, ", "), gone), {scan_}},
+               std::move(context))
+            .at(0);
     if (found[0].GetValue<int64_t>() == 0) return std::nullopt;
     for (const auto& [own, bounds] : std::views::zip(bounded, found | std::views::drop(1) | std::views::chunk(3))) {
       if (!bounds[0].GetValue<bool>()) continue;
@@ -171,19 +153,6 @@ Probe RowBalance::Additions() const {
                                                        fmt::join(aliases, ", "), Balances())
                                          : "varve_changed_files(0)";
   return {fmt::format("SELECT {} FROM {}", fmt::join(named, ", "), rows), {scan_}};
-}
-
-std::string RowBalance::DescribeRemoved(Engine& engine, StatementContext context) const {
-  return embedded::IntoDuckDb([&] {
-    const size_t count = std::min(kColumnsDescribed, loaded_place());
-    const std::string text = fmt::format("SELECT {} FROM {} WHERE net < 0 ORDER BY ALL LIMIT 1",
-                                         fmt::join(Aliases(std::views::iota(size_t{0}, count)), ", "), Balances());
-    const std::vector<duckdb::Value> row = FirstRow(engine, {text, {scan_}}, std::move(context));
-    std::vector<std::string> parts;
-    for (const auto& [column, value] : std::views::zip(written_.columns, row))
-      parts.push_back(fmt::format("{} = {}", column.name(), CutAtCharacter(value.ToString(), kBytesOfDescribedValue)));
-    return fmt::to_string(fmt::join(parts, ", "));
-  });
 }
 
 }  // namespace varve::sql

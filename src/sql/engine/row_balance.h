@@ -31,6 +31,12 @@ class RowBalance {
   const catalog::TableDefinition& condensed() const { return condensed_; }
   void Condense(const std::vector<catalog::pb::NewFile>& files);
 
+  // Call these after Condense. The first counts the rows with a negative balance.
+  uint64_t CountRemoved(Engine& engine, StatementContext context) const;
+  // This gives each of those rows once as removed and once as added, for further files to pass to Condense. They change
+  // no balance, but Removal then takes the rows. See RowConflicts::ChangedRows for the columns of `rows`.
+  Probe RemovedAndAdded(Probe rows) const;
+
   // Gives a DELETE of the table that takes at least every copy of each row with a negative balance, or nothing if there
   // is no such row. Call it after Condense. The DELETE needs `files()` in its context.
   std::optional<Change> Removal(Engine& engine, StatementContext context) const;
@@ -41,16 +47,12 @@ class RowBalance {
   // This is the table with _loaded_version as a column of its own.
   const catalog::TableDefinition& written() const { return written_; }
 
-  // Describes one row with a negative balance, by its first values.
-  std::string DescribeRemoved(Engine& engine, StatementContext context) const;
-
  private:
   // Gives the SQL for the distinct rows, as c0, c1 and so on, with their balance as `net`.
   std::string Balances() const;
   // Gives the places of the scan's columns that make up a row.
   std::vector<size_t> ValuePlaces() const;
   size_t count_place() const { return written_.columns.size(); }
-  size_t loaded_place() const { return written_.columns.size() - 1; }
 
   catalog::TableDefinition written_;
   catalog::TableDefinition condensed_;  // It has a further column, which says how often each row counts.

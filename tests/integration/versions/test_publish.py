@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -9,12 +10,17 @@ from threading import Event
 import psycopg
 import pytest
 
+from tests.support.bucket import Bucket
 from tests.support.s3 import put_object
 from tests.support.sessions import answer, commit, rows, sqlstate, version
 from tests.support.summaries import checked
 
 CLUSTER_OPTIONS = {"copy_from": "s3://lake"}
 PUBLISH = "ALTER TABLE sales PUBLISH fix"
+RETYPE = (
+    "ALTER TABLE fix ADD typed TEXT | UPDATE fix SET typed = amount | ALTER TABLE fix DROP amount"
+    " | ALTER TABLE fix RENAME typed TO amount"
+)
 numbers = itertools.count()
 
 
@@ -83,13 +89,29 @@ def test_a_conflict_names_a_row_and_changes_nothing(db):
         ("DROP TABLE fix | BEGIN | CREATE TABLE fix CLONE sales; DELETE FROM fix WHERE id > 1 | COMMIT", [(1, 10)]),
         ("DELETE FROM fix WHERE id > 1 | BEGIN | INSERT INTO sales VALUES (2, 20)", [(1, 10), (2, 20)]),
         ("DELETE FROM fix WHERE id > 1 | ALTER TABLE sales ADD z INT DEFAULT 7, ALTER id TYPE BIGINT", [(1, 10, 7)]),
-        ("UPDATE fix SET amount = 0 | DELETE FROM fix WHERE id > 1 | ALTER TABLE sales DROP amount", [(1,)]),
+        ("UPDATE fix SET amount = 0 | DELETE FROM fix WHERE id > 1 | ALTER TABLE sales DROP amount", "40001"),
+        ("UPDATE fix SET id = 9 WHERE id = 1 | ALTER TABLE sales DROP amount", [(2,), (3,), (9,)]),
+        ("UPDATE fix SET amount = 30 - amount | ALTER TABLE sales DROP amount", "40001"),
+        ("INSERT INTO fix VALUES (4, 4) | ALTER TABLE sales DROP amount", "40001"),
+        ("ALTER TABLE fix DROP amount | UPDATE sales SET amount = NULL WHERE id = 1", "40001"),
+        ("ALTER TABLE fix DROP amount | DELETE FROM fix WHERE id = 1 | DELETE FROM sales WHERE id = 2", [(3,)]),
+        (f"{RETYPE} | INSERT INTO sales VALUES (4, 40)", "40001"),
+        (f"{RETYPE} | UPDATE sales SET amount = 99 WHERE id = 1", "40001"),
+        (f"BEGIN | {RETYPE} | COMMIT | UPDATE sales SET id = 9 WHERE id = 1", "40001"),
+        (f"{RETYPE} | OPTIMIZE sales", [(1, "10"), (2, "20"), (3, None)]),
+        (f"{RETYPE.replace('fix', 'sales')} | UPDATE fix SET amount = 99 WHERE id = 1", "40001"),
+        ("UPDATE fix SET amount = amount | DELETE FROM sales WHERE id > 1", [(1, 10)]),
+        ("DELETE FROM fix WHERE id = 1 | BEGIN | DELETE FROM sales WHERE id = 2", [(3, None)]),
         (
             "ALTER TABLE fix ADD z INT DEFAULT 7 | UPDATE fix SET z = 8, amount = 30 WHERE id = 3"
             " | ALTER TABLE fix ALTER amount SET NOT NULL | INSERT INTO sales VALUES (4, 40)",
             [(1, 10, 7), (2, 20, 7), (3, 30, 8), (4, 40, 7)],
         ),
-        ("ALTER TABLE fix DROP amount | DELETE FROM fix WHERE id > 1 | INSERT INTO sales VALUES (4, 4)", [(1,), (4,)]),
+        ("ALTER TABLE fix DROP amount | DELETE FROM fix WHERE id > 1 | INSERT INTO sales VALUES (4, 4)", "40001"),
+        (
+            "ALTER TABLE fix DROP amount | DELETE FROM fix WHERE id > 1 | INSERT INTO sales VALUES (4, NULL)",
+            [(1,), (4,)],
+        ),
         ("ALTER TABLE fix ADD y INT | ALTER TABLE sales ADD z INT", "40001"),
         (
             "ALTER TABLE fix ADD y INT | UPDATE fix SET y = 1 | ALTER TABLE fix DROP y | ALTER TABLE sales ADD z INT",
@@ -127,6 +149,57 @@ def test_a_dropped_column_lets_it_take_no_other_row_for_one_that_both_have_delet
     assert sqlstate(db, PUBLISH) == "40001"
 
 
+@pytest.mark.parametrize("masks", ["always", "never"])
+@pytest.mark.parametrize(("shifter", "deleter"), [("fix", "sales"), ("sales", "fix")])
+@pytest.mark.parametrize(
+    "shift", ["UPDATE {0} SET id = id + 1", "UPDATE {0} SET id = 4 WHERE id = 3 | UPDATE {0} SET id = 3 WHERE id = 2"]
+)
+def test_a_row_that_comes_to_equal_another_hides_no_conflict(db, shift, shifter, deleter, masks):
+    play(db, f"SET masks = {masks} | UPDATE sales SET amount = 5 | CREATE OR REPLACE TABLE fix CLONE sales")
+    play(db, f"{shift.format(shifter)} | DELETE FROM {deleter} WHERE id = 3")
+    assert sqlstate(db, PUBLISH) == "40001"
+
+
+def test_nor_does_one_that_another_clone_s_publication_has_shifted(db):
+    play(db, "UPDATE sales SET amount = 5 | CREATE OR REPLACE TABLE fix CLONE sales | CREATE TABLE shifted CLONE sales")
+    play(db, "UPDATE shifted SET id = id + 1 | ALTER TABLE sales PUBLISH shifted | DELETE FROM fix WHERE id = 3")
+    assert sqlstate(db, PUBLISH) == "40001"
+
+
+@pytest.mark.parametrize(
+    ("repair", "rival"),
+    [
+        ("ALTER TABLE fix DROP amount", "INSERT INTO sales VALUES (4, 40)"),
+        ("UPDATE fix SET id = id + 1", "DELETE FROM sales WHERE id = 3"),
+    ],
+)
+def test_a_conflict_counts_that_is_committed_while_it_runs(connect, db, repair, rival):
+    play(db, "UPDATE sales SET amount = 5 | ALTER TABLE sales SET (file_rows = 1) | OPTIMIZE sales")
+    play(db, f"CREATE OR REPLACE TABLE fix CLONE sales | {repair} | BEGIN | {PUBLISH}")
+    with connect() as other:
+        other.execute(rival)
+    assert sqlstate(db, "COMMIT") == "40001"
+
+
+def test_a_notice_counts_the_rows_that_a_new_column_leaves_at_its_default(db):
+    play(db, "ALTER TABLE fix ADD z INT | UPDATE fix SET z = id | INSERT INTO sales VALUES (4, 40), (5, 50)")
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute(PUBLISH)
+    assert notices == ['the new column "z" has its default in 2 rows that "sales" has gained since the clone was made']
+
+
+@pytest.mark.parametrize("name", ["#1fffffff", "#20000001", "#1FFFFFFF"])
+@pytest.mark.parametrize("kind", ["int", "int[]"])
+def test_a_column_may_have_the_name_of_a_hidden_one(db, name, kind):
+    value = "7" if kind == "int" else "'{7}'"
+    play(db, f'SET dialect = postgres | CREATE TABLE odd (total numeric, "{name}" {kind})')
+    play(db, f"INSERT INTO odd VALUES (1.50, {value}), (2.0, {value}) | CREATE TABLE mended CLONE odd")
+    play(db, "UPDATE mended SET total = 3.000 WHERE total = 2 | ALTER TABLE odd PUBLISH mended | OPTIMIZE odd")
+    text = value.strip("'")
+    assert answer(db, f'SELECT total::text, "{name}"::text FROM odd ORDER BY 1') == [("1.50", text), ("3.000", text)]
+
+
 def test_values_that_look_alike_arrive_as_they_are(db):
     db.execute("SET dialect = postgres")
     db.execute("CREATE TABLE odd (id int, n numeric, f float8, i interval, c char(4), j jsonb, a text[])")
@@ -153,6 +226,78 @@ def test_the_clones_objects_join_the_record(cluster, db, schema):
     db.execute(PUBLISH)
     assert db.execute(load.format("sales", "")).rowcount == 1
     assert answer(db, "SELECT id FROM sales WHERE id > 3 ORDER BY id") == [(4,), (5,), (6,)]
+
+
+@pytest.fixture
+def feed(cluster, db, schema):
+    """Plays steps in which `LOAD t` copies one object of one row, and `FORGET t` notes that it is gone."""
+    key = f"{schema}/a.csv"
+    put_object(cluster, f"lake/{key}", b"4,40\n")
+
+    def run(steps):
+        for step in steps.split(" | "):
+            verb, table, *options = step.split()
+            if verb == "FORGET":
+                Bucket(cluster, "lake").delete(key)
+                db.execute(f"COPY {table} FROM 's3://lake/{schema}/*' (FORMAT csv, ONLY_NEW, FORGET_DELETED)")
+                put_object(cluster, f"lake/{key}", b"4,40\n")
+            elif verb == "LOAD":
+                db.execute(f"COPY {table} FROM 's3://lake/{schema}/*' ({', '.join(['FORMAT csv', *options])})")
+            else:
+                db.execute(step.format(cloned=cloned))
+
+    cloned = version(db)
+    return run
+
+
+CLONE = "CREATE OR REPLACE TABLE fix CLONE sales"
+REBUILD = "LOAD sales | CREATE TABLE rebuilt AS FROM sales | DROP TABLE sales | ALTER TABLE rebuilt RENAME TO sales"
+RESTORE = "LOAD sales | RESTORE TABLE sales TO VERSION {cloned}"
+PUT_BACK = "INSERT INTO sales VALUES (4, 40)"
+
+
+@pytest.mark.parametrize(
+    ("steps", "refusal"),
+    [
+        (f"{REBUILD} | {CLONE} | LOAD fix ONLY_NEW", "55000"),
+        (f"{REBUILD} | BEGIN ; | {CLONE} | LOAD fix ONLY_NEW", "55000"),
+        (f"{REBUILD} | {CLONE} | CREATE TABLE second CLONE fix | LOAD second ONLY_NEW", "55000"),
+        (f"{REBUILD} | {CLONE} | CREATE OR REPLACE TABLE fix AS FROM fix | LOAD fix ONLY_NEW", "55000"),
+        (f"{RESTORE} | {PUT_BACK} | {CLONE} | LOAD fix ONLY_NEW", "55000"),
+        (f"{RESTORE} | {CLONE} | LOAD fix ONLY_NEW | {PUT_BACK} | {PUBLISH}", "55000"),
+        (f"LOAD sales | DELETE FROM sales | {CLONE} | LOAD fix | LOAD sales | {PUBLISH}", "40001"),
+        (f"LOAD fix ONLY_NEW | LOAD sales ONLY_NEW | FORGET sales | {PUBLISH}", "40001"),
+        (f"LOAD fix ONLY_NEW | LOAD sales ONLY_NEW | FORGET fix | {PUBLISH}", "40001"),
+        (
+            f"LOAD sales | {CLONE} | CREATE TABLE b CLONE sales | LOAD fix | LOAD b"
+            f" | ALTER TABLE sales PUBLISH b | {PUBLISH}",
+            "40001",
+        ),
+    ],
+)
+def test_no_load_through_a_clone_doubles_an_object(feed, steps, refusal):
+    *earlier, last = steps.split(" | ")
+    feed(" | ".join(earlier))
+    with pytest.raises(psycopg.Error) as caught:
+        feed(last)
+    assert caught.value.sqlstate == refusal
+
+
+@pytest.mark.parametrize(
+    ("steps", "copies"),
+    [
+        (f"{REBUILD} | LOAD sales MARK_LOADED | {CLONE} | LOAD fix ONLY_NEW", 1),
+        (f"{REBUILD} | {CLONE} | LOAD fix MARK_LOADED", 1),
+        (f"{REBUILD} | {CLONE} | DELETE FROM fix WHERE id = 4 | LOAD fix ONLY_NEW RELOAD", 1),
+        (f"{RESTORE} | {CLONE} | LOAD fix ONLY_NEW", 1),
+        (f"{RESTORE} | {CLONE} | LOAD fix | INSERT INTO sales VALUES (5, 50)", 1),
+        (f"LOAD sales | {CLONE} | DELETE FROM fix WHERE id = 4 | LOAD fix", 1),
+        (f"LOAD sales | {CLONE} | FORGET fix", 2),
+    ],
+)
+def test_the_table_s_job_goes_on_from_what_the_clone_has_recorded(db, feed, steps, copies):
+    feed(f"{steps} | {PUBLISH} | LOAD sales ONLY_NEW")
+    assert answer(db, "SELECT count(*) FROM sales WHERE id = 4") == [(copies,)]
 
 
 def test_it_needs_rights_to_all_rows_and_keeps_grants_and_policies(connect, db, schema):
@@ -230,16 +375,24 @@ def test_random_histories_agree_with_a_model(db, seed):
     for _ in range(12):
         play(db, "OPTIMIZE sales | DROP TABLE fix | CREATE TABLE fix CLONE sales")
         base = content(db, "sales")
+        groups, rewriters = {"sales": set(), "fix": set()}, set()
         for _ in range(choose.randrange(2, 10)):
-            db.execute(f"SET masks = {choose.choice(['always', 'never'])}")
-            db.execute(random_change(choose, choose.choice(["sales", "fix"])))
+            masks, side = choose.choice(["always", "never"]), choose.choice(["sales", "fix"])
+            play(db, f"SET masks = {masks} | {(change := random_change(choose, side))}")
+            groups[side].update(re.findall(r"id % 40 = (\d+)", change))
+            if masks == "never" and change.startswith("UPDATE") and "id % 40" in change:
+                rewriters.add(side)
+        # Values alone do not tell all conflicts. test_random_repairs.py knows the rows themselves.
+        may_conflict = groups["sales"] & groups["fix"] or (rewriters and all(groups.values()))
         table, clone = content(db, "sales"), content(db, "fix")
-        if base - clone <= table:
+        try:
             db.execute(PUBLISH)
+        except psycopg.errors.SerializationFailure:
+            assert may_conflict
+        else:
+            assert base - clone <= table
             table = table - (base - clone) + (clone - base)
             outcomes["published"] += 1
-        else:
-            assert sqlstate(db, PUBLISH) == "40001"
         assert (content(db, "sales"), content(db, "fix")) == (table, clone)
         outcomes.update(checked(db, by_shop) | checked(db, "SELECT id, amount FROM sales WHERE id = 7"))
     assert outcomes["published"] > 0
