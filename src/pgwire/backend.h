@@ -42,6 +42,11 @@ struct Check {
   std::optional<std::vector<pgtypes::ResultColumn>> columns;
 };
 
+struct SettingsChange {
+  std::map<std::string, std::string> before;
+  std::map<std::string, std::string> after;
+};
+
 // What a connection's statements mean. Calls come one at a time, may block, and throw varve::Error.
 // The protocol keeps prepared statements and portals, so it handles FETCH, CLOSE and DEALLOCATE itself. It passes on
 // DECLARE, whose outcome has the cursor's rows, and DISCARD ALL.
@@ -68,13 +73,21 @@ class Session {
   // A query has been bound, and may be executed much later. It is to see no commit that follows. Returns false if the
   // transaction keeps no snapshot, so that the caller must plan the query now.
   virtual bool TakeSnapshot() { return true; }
+  virtual std::map<std::string, std::string> CopySettings() const { return {}; }
+  // An open query keeps the settings of its start, where PostgreSQL's follows later ones. So this throws 0A000 if its
+  // rows could differ by the change.
+  virtual void RefuseIfRowsFollow(const sql::Query& /*query*/, std::span<const pgtypes::Parameter> /*parameters*/,
+                                  const SettingsChange& /*change*/) {}
   // The next two are called before a request has a thread, so they must not block. `text` is empty unless the request
   // is a LoneQuery, and the claim must then be of the kind kOther.
   virtual Claim ClaimFor(std::string_view /*text*/) { return {.user = user_id()}; }
-  // The request was refused while it waited. Fail follows.
+  // The statement was refused, timed out or canceled before it began. Fail follows.
   virtual void NoteRefusal(std::string_view /*text*/, const Error& /*reason*/) {}
-  // Before a request is served or refused. The wait counts towards the timeout of its first statement.
-  virtual void NoteWaitForThread(Duration /*wait*/) {}
+  // This comes before a request is served or refused, and with zero once all are answered. The wait counts towards the
+  // timeout of the first statement that does work.
+  virtual void NoteWaitForThread(Duration /*wait*/, Pass /*pass*/) {}
+  // A COMMIT has failed, perhaps before it began. It ends the block all the same. Fail follows.
+  virtual void EndBlock() {}
   // How many columns the client is told to send.
   virtual size_t CountColumns(const sql::CopyIn& copy) { return copy.columns.size(); }
   // Commits the implicit transaction, if there is one.
@@ -86,6 +99,8 @@ class Session {
   // Tells its user from earlier and later namesakes.
   virtual uint64_t user_id() const { return 0; }
   virtual TransactionStatus status() const = 0;
+  // Whether a commit could have anything to write.
+  virtual bool has_writes() const = 0;
   // How long the client may leave its transaction idle, if it has set a limit of its own.
   virtual std::optional<Duration> idle_limit() const { return std::nullopt; }
   // The innermost one's number, or 0. A later savepoint has a higher number.

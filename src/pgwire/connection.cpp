@@ -12,6 +12,8 @@ namespace varve::pgwire {
 namespace {
 
 constexpr size_t kLoginThreads = 16;
+constexpr size_t kControlThreads = 32;
+constexpr size_t kYoungControlTasks = 8;
 constexpr size_t kReadBytes = size_t{64} << 10;
 constexpr size_t kUncountedInputBytes = 4 * kReadBytes;
 constexpr size_t kSecretBytes = 24;
@@ -31,6 +33,7 @@ Commons::Commons(ServerOptions server_options, Backend& server_backend)
       session_slots(options.max_connections),
       copy_slots((options.max_running_statements + 3) / 4),
       login_threads(kLoginThreads),
+      control_threads(kControlThreads, 10s, kYoungControlTasks),
       statement_threads(options.max_running_statements) {}
 
 Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
@@ -50,9 +53,9 @@ void Connection::OnReady(bool hung_up) {
   activity_ = Activity::kRunning;
   has_news_ = waiting_ = false;
   lock.unlock();
-  const Claim::Kind kind = LookAtRequest();
+  const std::optional<Claim> claim = LookAtRequest();
   lock.lock();
-  Queue(abort_reason_ ? Claim::Kind::kOther : kind);
+  Queue(claim);
 }
 
 void Connection::OnTick(Instant now) {
@@ -80,12 +83,11 @@ bool Connection::Obey(const Order& order) {
     return true;
   }
   // Work may also begin late because we were paused, and bytes may also come late for work that is under way.
-  if (std::min(conversation_->interrupt().WorkBegan(), socket_.LastArrival()) > order.given_at + kArrivalSlack)
+  if (std::min(conversation_->interrupt().InputCame(), socket_.LastArrival()) > order.given_at + kArrivalSlack)
     return true;
-  conversation_->interrupt().Request(Error(sqlstate::kCanceled, "canceling statement due to user request"),
-                                     activity_ == Activity::kQueued);
+  conversation_->interrupt().Request(Error(sqlstate::kCanceled, "canceling statement due to user request"));
   if (activity_ == Activity::kRunning) Wake();
-  if (activity_ == Activity::kQueued) commons_.statement_threads.Hurry(place_);
+  LeaveWaitingRoom();
   return true;
 }
 
@@ -102,8 +104,8 @@ void Connection::Abort(const Error& reason) {
 
 void Connection::AbortLocked(const Error& reason) {
   if (!abort_reason_) abort_reason_ = reason;
-  if (conversation_) conversation_->interrupt().Request(*abort_reason_, true);
-  if (activity_ == Activity::kQueued) commons_.statement_threads.Hurry(place_);
+  if (conversation_) conversation_->interrupt().Abort(*abort_reason_);
+  LeaveWaitingRoom();
   Wake();
 }
 
@@ -113,13 +115,23 @@ void Connection::Wake() {
   woken_.notify_one();
 }
 
-void Connection::Queue(Claim::Kind kind) {
+void Connection::Queue(const std::optional<Claim>& claim, Duration waited) {
   activity_ = Activity::kQueued;
   waiting_ = false;
-  if (!conversation_) return commons_.login_threads.Submit([self = shared_from_this()] { self->Serve(0s); });
-  claim_.user = user_id_;
-  claim_.kind = kind;
-  place_ = commons_.statement_threads.Queue(shared_from_this(), claim_);
+  place_ = 0;
+  if (claim && !conversation_->interrupt().is_pending()) {
+    claim_ = *claim;
+    place_ = commons_.statement_threads.Queue(shared_from_this(), claim_, waited);
+    return;
+  }
+  (conversation_ ? commons_.control_threads : commons_.login_threads).Submit([self = shared_from_this(), waited] {
+    self->ServeOn(Conversation::Thread::kControl, waited, {});
+  });
+}
+
+void Connection::LeaveWaitingRoom() {
+  if (activity_ != Activity::kQueued || place_ == 0 || !conversation_->interrupt().is_pending()) return;
+  if (const auto waited = commons_.statement_threads.Withdraw(place_)) Queue(std::nullopt, *waited);
 }
 
 void Connection::StartIdleClock(bool pinned, std::optional<Duration> own_limit) {
@@ -129,16 +141,23 @@ void Connection::StartIdleClock(bool pinned, std::optional<Duration> own_limit) 
   deadline_ = pinned ? Now() + idle_limit_ : Instant::max();
 }
 
-Claim::Kind Connection::LookAtRequest() try {
+std::optional<Claim> Connection::LookAtRequest() try {
   const bool awaits_request = next_ == Conversation::Next::kReceive && out_.unsent().empty();
-  if (!awaits_request || in_.capacity() > kReadBytes) return Claim::Kind::kOther;
-  next_ = Conversation::Next::kAdvance;
-  Receive();
-  claim_ = conversation_->ClaimForNext();
-  return drained_ ? claim_.kind : Claim::Kind::kOther;
+  drained_ = false;
+  if (awaits_request && in_.capacity() <= kReadBytes) {
+    next_ = Conversation::Next::kAdvance;
+    Receive();
+  }
+  return conversation_->NextIsWork() ? std::optional(ClaimForNext()) : std::nullopt;
 } catch (...) {
   Abort(CurrentError());
-  return Claim::Kind::kOther;
+  return std::nullopt;
+}
+
+Claim Connection::ClaimForNext() {
+  Claim claim = conversation_->ClaimForNext();
+  if (!drained_) claim.kind = Claim::Kind::kOther;
+  return claim;
 }
 
 void Connection::Refuse(const Error& reason, Duration waited) {
@@ -147,26 +166,42 @@ void Connection::Refuse(const Error& reason, Duration waited) {
     activity_ = Activity::kRunning;
   }
   try {
-    conversation_->NoteWaitForThread(waited);
-    conversation_->RefuseNext(reason);
-    next_ = Conversation::Next::kReceive;
-    if (Flush() && Park(false)) return;
+    conversation_->NoteWaitForThread(waited, {});
+    if (claim_.kind != Claim::Kind::kOther && conversation_->TryRefuseNext(reason)) {
+      next_ = Conversation::Next::kReceive;
+      if (Flush() && Park(false)) return;
+      waited = 0s;
+    } else {
+      conversation_->interrupt().Request(reason);
+    }
   } catch (...) {
     Abort(CurrentError());
   }
   const std::lock_guard lock(mutex_);
-  Queue();
+  Queue(std::nullopt, waited);
 }
 
-void Connection::Serve(Duration waited) {
+void Connection::Serve(Duration waited, Pass pass) {
+  // A query of a new shape would otherwise pass a line in which its like are being refused.
+  const bool passes_line = claim_.kind == Claim::Kind::kOther && claim_.gate && claim_.gate->stands;
+  if (passes_line && drained_ && conversation_->NextIsLoneScan()) {
+    Claim claim = claim_;
+    claim.kind = Claim::Kind::kNewQuery;
+    const std::lock_guard lock(mutex_);
+    return Queue(claim, waited);
+  }
+  ServeOn(Conversation::Thread::kStatement, waited, std::move(pass));
+}
+
+void Connection::ServeOn(Conversation::Thread thread, Duration waited, Pass pass) {
   {
     const std::lock_guard lock(mutex_);
     activity_ = Activity::kRunning;
     has_news_ = false;
   }
-  if (conversation_) conversation_->NoteWaitForThread(waited);
+  if (conversation_) conversation_->NoteWaitForThread(waited, std::move(pass));
   try {
-    if (handshake_ ? Greet() : Converse()) return;
+    if (handshake_ ? Greet() : Converse(thread)) return;
     Close(std::nullopt);
   } catch (...) {
     Close(CurrentError());
@@ -226,7 +261,9 @@ void Connection::OpenSession(Login login) {
   const uint64_t user_id = session->user_id();
   auto conversation = std::make_unique<Conversation>(
       std::move(session),
-      Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders}, key_);
+      Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders,
+              [this] { return socket_.HasUnreadBytes(); }},
+      key_);
   {
     const std::lock_guard lock(mutex_);
     conversation_ = std::move(conversation);
@@ -241,7 +278,7 @@ void Connection::OpenSession(Login login) {
   Queue();
 }
 
-bool Connection::Converse() {
+bool Connection::Converse(Conversation::Thread thread) {
   bool pinned = false;
   do {
     drained_ = false;
@@ -251,8 +288,15 @@ bool Connection::Converse() {
       ThrowIfAborted();
       if (!flushed) break;
       if (next_ == Conversation::Next::kReceive && (drained_ || Receive() == 0)) break;
-      next_ = conversation_->Advance();
+      next_ = conversation_->Advance(thread);
+      if (next_ != Conversation::Next::kAwaitThread) continue;
+      next_ = Conversation::Next::kAdvance;
+      const Claim claim = ClaimForNext();
+      const std::lock_guard lock(mutex_);
+      Queue(claim);
+      return true;
     }
+    conversation_->NoteIfAllAnswered();
     in_.FreeIfLarge();
     CountInput(in_.capacity());
     out_.FreeIfLarge();
@@ -269,8 +313,6 @@ bool Connection::Park(bool pinned) {
   if (draining_ && !pinned) throw ServerStopping();
   // A client that is still reading a result is not idle.
   if (conversation_) StartIdleClock(pinned, out_.unsent().empty() ? conversation_->idle_limit() : std::nullopt);
-  // It may have been canceled while it was queued for nothing.
-  if (conversation_ && next_ == Conversation::Next::kReceive) conversation_->interrupt().EndWork();
   activity_ = Activity::kParked;
   return true;
 }
@@ -288,7 +330,12 @@ void Connection::AwaitCopyData() {
 
 size_t Connection::Receive() {
   std::array<char, kReadBytes> buffer;
+  // A cancel must find these bytes either in the socket or noted.
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (conversation_) lock.lock();
   const size_t count = socket_.Read(buffer);
+  if (conversation_ && count > 0) conversation_->interrupt().NoteInput();
+  if (conversation_) lock.unlock();
   in_.Receive({buffer.data(), count});
   CountInput(in_.capacity());
   progressed_ |= count > 0;

@@ -32,17 +32,21 @@ struct Commons {
   std::function<void(int32_t process_id)> forget;
   // Apart from the statements' threads, so that a cancel request gets through when those are all busy.
   ThreadPool login_threads;
+  // These do what takes only a moment, so it never waits behind work: they run control statements, tell waiting work
+  // that it was canceled or has timed out, and close connections.
+  ThreadPool control_threads;
   StatementThreads statement_threads;
 };
 
 // Moves bytes between one client's socket and the protocol. The watcher's thread reads a short request, to see in which
 // lane it must wait. Then the connection borrows a thread, and on that reads the rest, runs the statement and writes.
+// On a control thread it goes on only until it comes to work, and then waits for a statement thread.
 // Its own public methods are thread-safe and do not block.
 class Connection : public StatementThreads::Client, public std::enable_shared_from_this<Connection> {
  public:
   Connection(Commons& commons, Socket socket, int32_t process_id);
 
-  void Serve(Duration waited) override;
+  void Serve(Duration waited, Pass pass) override;
   void Refuse(const Error& reason, Duration waited) override;
 
   // The socket has become readable or writable.
@@ -62,18 +66,22 @@ class Connection : public StatementThreads::Client, public std::enable_shared_fr
 
   // These need the lock.
   void Wake();
-  void Queue(Claim::Kind kind = Claim::Kind::kOther);
+  // Work has a claim, and waits for a statement thread unless it has been interrupted.
+  void Queue(const std::optional<Claim>& claim = std::nullopt, Duration waited = 0s);
+  void LeaveWaitingRoom();
   void AbortLocked(const Error& reason);
   void StartIdleClock(bool pinned, std::optional<Duration> own_limit);
 
   // This runs on the watcher's thread, which it borrows for a moment.
-  Claim::Kind LookAtRequest();
+  std::optional<Claim> LookAtRequest();
+  Claim ClaimForNext();
 
   // These run on the borrowed thread.
+  void ServeOn(Conversation::Thread thread, Duration waited, Pass pass);
   bool Greet();
   bool SeeOpening();
   void OpenSession(Login login);
-  bool Converse();
+  bool Converse(Conversation::Thread thread);
   bool Park(bool pinned);
   void AwaitCopyData();
   size_t Receive();
@@ -93,7 +101,7 @@ class Connection : public StatementThreads::Client, public std::enable_shared_fr
   Opening opening_ = Opening::kUnknown;
   std::unique_ptr<Handshake> handshake_;
   Conversation::Next next_ = Conversation::Next::kAdvance;
-  Claim claim_;              // Of the last request. Whoever queues the connection may read it.
+  Claim claim_;              // It was made for the last request that entered the waiting room.
   bool drained_ = false;     // The last read emptied the socket, so whatever comes later is news.
   bool progressed_ = false;  // Bytes have moved since the idle clock was last started.
 

@@ -7,6 +7,7 @@
 #include "pgtypes/changed_result.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/open_number.h"
+#include "pgwire/control.h"
 #include "pgwire/keeping.h"
 #include "pgwire/message_types.h"
 #include "sql/parse/later_statements.h"
@@ -66,20 +67,23 @@ void WithinMemory(pgtypes::FieldReader message, const std::invocable auto& copy)
 Conversation::Conversation(std::unique_ptr<Session> session, Channel channel, CancelKey key)
     : session_(std::move(session)),
       channel_(std::move(channel)),
-      interrupt_(*session_),
+      interrupt_(*session_, channel_.has_unread_input),
       runner_(*session_, channel_, interrupt_) {
+  if (!channel_.in.empty()) interrupt_.NoteInput();
   channel_.out.BackendKeyData(key);
   SendReady();
 }
 
-Conversation::Next Conversation::Advance() {
+Conversation::Next Conversation::Advance(Thread thread) {
   idle_share_.reset();
   for (flush_ = false; !flush_ && channel_.out.unsent().size() < kFlushBytes;) {
+    const bool is_work = NextIsWork();
+    if (is_work && thread == Thread::kControl && !interrupt_.is_pending()) return Next::kAwaitThread;
     std::optional<Message> message;
     if (!delivery_ && !script_) {
       message = channel_.in.Peek(kMaxMessageBytes);
       if (!message) {
-        interrupt_.EndWork();
+        NoteIfAllAnswered();
         return Next::kReceive;
       }
       if (!SettleAnswersBefore(*message)) continue;
@@ -90,22 +94,75 @@ Conversation::Next Conversation::Advance() {
         throw Error(sqlstate::kProtocolViolation, "invalid message type {:#04x}", message->type);
       }
       if (skipping_to_sync_ && message->type != kSync) continue;
-      interrupt_.BeginWork();
     }
     try {
       channel_.out.encoding().Use(session_->client_encoding());
       message ? Dispatch(*message) : delivery_ ? ContinueDelivery() : ContinueScript();
     } catch (...) {
-      Fail(CurrentError());
+      const Error error = CurrentError();
+      // A driver or a pooler would go on as if its control statement had run.
+      if (!is_work && error.code().starts_with("53")) throw;
+      Fail(error);
     }
   }
   return Next::kAdvance;
 }
 
+bool Conversation::NextIsWork() try {
+  if (delivery_) return true;
+  if (script_) {
+    const bool has_ended = script_->next == script_->statements.size();
+    return has_ended ? runner_.SyncIsWork() : !runner_.IsQuick(script_->statements[script_->next]);
+  }
+  if (const auto message = channel_.in.Peek(kMaxMessageBytes)) return IsWork(*message);
+  // The rest of a long message waits in the socket until there is a thread for it.
+  return !channel_.in.empty() && channel_.in.capacity() > kIdleBufferBytes;
+} catch (const Error&) {
+  return false;  // The step will say what is wrong with the message.
+}
+
+bool Conversation::IsWork(const Message& message) {
+  if (!owed_.empty()) return true;
+  if (message.type == kSync) return runner_.SyncIsWork();
+  if (skipping_to_sync_) return false;
+  pgtypes::FieldReader reader(message.body);
+  const auto of_statement = [&](const std::shared_ptr<Prepared>& prepared) {
+    if (!prepared) return false;
+    if (prepared->statement) return !runner_.IsQuick(*prepared->statement);
+    return prepared->text && !LooksLikeControl(*prepared->text);
+  };
+  const auto of_name = [&](bool is_portal) {
+    if (!is_portal) return of_statement(runner_.statements().Find(ReadText(reader)));
+    const std::shared_ptr<Portal> portal = runner_.portals().Find(ReadText(reader));
+    return portal && of_statement(portal->prepared);
+  };
+  switch (message.type) {
+    case kQuery:
+      return !LooksLikeControl(reader.Rest());
+    case kParse:
+      ReadText(reader);
+      return !LooksLikeControl(reader.Rest());
+    case kBind:
+      ReadText(reader);
+      return of_name(/*is_portal=*/false);
+    case kDescribe:
+      return of_name(/*is_portal=*/reader.Bytes(1) == "P");
+    case kExecute:
+      return of_name(/*is_portal=*/true);
+    default:
+      return false;
+  }
+}
+
+void Conversation::NoteIfAllAnswered() {
+  if (delivery_ || script_ || !owed_.empty() || !channel_.in.empty()) return;
+  interrupt_.NoteAllAnswered();
+  session_->NoteWaitForThread(0s, {});
+}
+
 // Returns false if an error was sent instead. The message is then skipped like any that follows an error.
 bool Conversation::SettleAnswersBefore(const Message& message) try {
   if (!owed_.IsInterruptedBy(message)) return true;
-  interrupt_.BeginWork();
   if (const auto& name = owed_.statement_name()) GetParsed(*name);
   owed_.Settle();
   return true;
@@ -114,10 +171,20 @@ bool Conversation::SettleAnswersBefore(const Message& message) try {
   return false;
 }
 
-Claim Conversation::ClaimForNext() {
-  const bool is_between_requests = !skipping_to_sync_ && !holds_pin() && owed_.empty();
+Claim Conversation::ClaimForNext() { return session_->ClaimFor(LoneText()); }
+
+bool Conversation::NextIsLoneScan() try {
+  const std::vector<sql::Statement> statements = sql::Parse(LoneText(), runner_.dialect());
+  const auto* query = statements.size() == 1 ? std::get_if<sql::Query>(&statements.front().body) : nullptr;
+  return query && query->may_scan;
+} catch (const std::exception&) {
+  return false;  // The conversation will say what is wrong with it.
+}
+
+std::string Conversation::LoneText() {
+  const bool is_between_requests = !script_ && !delivery_ && !skipping_to_sync_ && !holds_pin() && owed_.empty();
   auto query = is_between_requests ? FindLoneQuery(channel_.in, channel_.out.encoding()) : std::nullopt;
-  return session_->ClaimFor(query ? TextOf(*std::move(query)) : "");
+  return query ? TextOf(*std::move(query)) : "";
 }
 
 std::string Conversation::TextOf(LoneQuery query) {
@@ -128,15 +195,18 @@ std::string Conversation::TextOf(LoneQuery query) {
 }
 
 // The error answers the first message, and the others are skipped up to their Sync, as after any error.
-void Conversation::RefuseNext(const Error& reason) {
+bool Conversation::TryRefuseNext(const Error& reason) {
   LoneQuery query = FindLoneQuery(channel_.in, channel_.out.encoding()).value();
+  // A driver takes it for granted that the name exists from now on.
+  if (query.text && !query.statement_name.empty()) return false;
   const bool is_simple = channel_.in.NextIs(kQuery);
   if (is_simple) BeginScript();
-  if (query.text && query.statement_name.empty()) runner_.statements().Remove("");
+  if (query.text) runner_.statements().Remove("");
   session_->NoteRefusal(TextOf(std::move(query)), reason);
   while (!channel_.in.empty()) channel_.in.Take(kMaxMessageBytes);
   Fail(reason);
   if (!is_simple) Sync();
+  return true;
 }
 
 void Conversation::Dispatch(const Message& message) {
@@ -302,7 +372,8 @@ void Conversation::TypeOpenParameters(Portal& portal) {
     }
     if (parameter.format == pgtypes::Format::kText || !parameter.bytes) continue;
     if (!types && prepared.promised) types = prepared.promised->parameters;
-    if (!types) owed_.WhileDescribing([&] { types = runner_.Describe(prepared, prepared.declared_types).parameters; });
+    const auto describe = [&] { types = runner_.Describe(prepared, prepared.declared_types).parameters; };
+    if (!types) owed_.WhileDescribing(describe, /*binds=*/true);
     if (i >= types->size()) continue;
     parameter.described = (*types)[i];
     parameter.type = pgtypes::BaseTypeOf(parameter.described);
@@ -312,7 +383,7 @@ void Conversation::TypeOpenParameters(Portal& portal) {
 void Conversation::OnDescribe(pgtypes::FieldReader& reader) {
   const Target target = ReadTarget(reader, channel_.out.encoding());
   if (target.is_portal) return DescribePortal(target.name);
-  owed_.WhileDescribing([&] { DescribeStatement(*GetParsed(target.name)); });
+  owed_.WhileDescribing([&] { DescribeStatement(*GetParsed(target.name)); }, channel_.in.NextIs(kBind));
 }
 
 void Conversation::DescribeStatement(Prepared& prepared) {
@@ -347,7 +418,7 @@ void Conversation::DescribePortal(const std::string& name) {
     SendPortalColumns(*portal, ColumnsOf(*portal));
     return BeginDelivery(std::move(portal), *limit);
   }
-  owed_.WhileDescribing([&] { DescribeWaitingPortal(*portal); });
+  owed_.WhileDescribing([&] { DescribeWaitingPortal(*portal); }, /*binds=*/true);
 }
 
 void Conversation::DescribeWaitingPortal(Portal& portal) {
@@ -408,7 +479,7 @@ void Conversation::OnExecute(pgtypes::FieldReader& reader) {
     if (!portal->started) {
       Start(*portal);
     } else if (portal->rows) {
-      portal->rows->BeginPart();
+      runner_.BeginPart(*portal);
     } else if (portal->prepared->statement) {
       throw Error(sqlstate::kUndefinedCursor, "portal \"{}\" has already run", name);
     }
@@ -435,7 +506,7 @@ void Conversation::ContinueScript() {
     auto rest = sql::Parse(sql::TextAfterStatements(script_->text, script_->next), runner_.dialect());
     script_->statements.resize(script_->next);
     script_->statements.append_range(std::move(rest));
-    return ContinueScript();
+    return;
   }
   auto prepared = std::make_shared<Prepared>(Prepared{.statement = std::move(script_->statements[script_->next++])});
   auto portal = std::make_shared<Portal>(Portal{.prepared = std::move(prepared)});
@@ -456,7 +527,7 @@ void Conversation::CompleteBeforeSending(size_t begin) {
       if (!held_->TryAdd(answer())) break;
       channel_.out.KeepUnsent(begin);
     }
-    interrupt_.ThrowIfRequested();
+    interrupt_.BeginWork();
     AddRows();
   }
   held_->End(answer());
@@ -476,7 +547,7 @@ void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit)
 
 void Conversation::ContinueDelivery() {
   // A FETCH that has succeeded is sent whole.
-  if (!held_ || !delivery_->is_complete) interrupt_.ThrowIfRequested();
+  if (!held_ || !delivery_->is_complete) interrupt_.BeginWork();
   held_ ? channel_.out.PutBack(held_->Take()) : AddRows();
   if (held_ && held_->empty()) held_.reset();
   if (!held_ && delivery_->is_complete) delivery_.reset();
@@ -499,7 +570,7 @@ void Conversation::AddRows() {
 }
 
 void Conversation::Fail(const Error& error) {
-  interrupt_.EndWork();
+  interrupt_.EndRequest();
   const pgtypes::Rows* being_sent = delivery_ ? delivery_->portal->rows.get() : nullptr;
   delivery_.reset();
   held_.reset();
@@ -530,7 +601,8 @@ void Conversation::Sync() {
 }
 
 void Conversation::SendReady() {
-  interrupt_.EndWork();
+  interrupt_.EndRequest();
+  NoteIfAllAnswered();
   channel_.out.encoding().Use(session_->client_encoding());
   for (const auto& [name, value] : session_->TakeChangedSettings()) channel_.out.ParameterStatus(name, value);
   channel_.out.ReadyForQuery(session_->status());

@@ -21,19 +21,28 @@ namespace varve::pgwire {
 // batches of rows, so a client that reads slowly holds no thread. For one thread at a time, except for interrupt().
 class Conversation {
  public:
-  enum class Next { kAdvance, kReceive, kClose };
+  enum class Next { kAdvance, kReceive, kAwaitThread, kClose };
+  enum class Thread { kStatement, kControl };
 
   // Greets the client.
   Conversation(std::unique_ptr<Session> session, Channel channel, CancelKey key);
 
   // Works until there is output to send, or no input left, and says what to do once the output is sent. May block in
-  // the session. Whatever it throws ends the connection.
-  Next Advance();
+  // the session. Whatever it throws ends the connection. On a control thread it stops with kAwaitThread before any
+  // work, unless an interrupt is about to fail that.
+  Next Advance(Thread thread = Thread::kStatement);
+  // Whether the next step may take more than a moment. Never blocks.
+  bool NextIsWork();
   // After kReceive, once more input has come: what that asks for. Never blocks.
   Claim ClaimForNext();
-  // Answers that input with an error. Its claim must not have been of the kind kOther. Never blocks.
-  void RefuseNext(const Error& reason);
-  void NoteWaitForThread(Duration wait) { session_->NoteWaitForThread(wait); }
+  // Whether that input is a lone query of tables, whatever its claim says. This may have to parse it.
+  bool NextIsLoneScan();
+  // Answers that input with an error, unless it must be parsed first. Its claim must not have been of the kind kOther.
+  // Never blocks.
+  bool TryRefuseNext(const Error& reason);
+  void NoteWaitForThread(Duration wait, Pass pass) { session_->NoteWaitForThread(wait, std::move(pass)); }
+  // If no request is under way, this forgets what was meant for the last one.
+  void NoteIfAllAnswered();
   // Before waiting for the client. Throws 53200 if there is no room for what it has left unfinished.
   void KeepWhileIdle();
 
@@ -60,8 +69,11 @@ class Conversation {
     size_t next = 0;
   };
 
+  // This is empty unless the input is a LoneQuery that comes outside any transaction.
+  std::string LoneText();
   // This is empty for a statement that does not exist.
   std::string TextOf(LoneQuery query);
+  bool IsWork(const Message& message);
   bool SettleAnswersBefore(const Message& message);
   void Dispatch(const Message& message);
   void BeginScript();

@@ -27,7 +27,7 @@ std::optional<std::string> CopyIn::Next() {
   while (stage_ == Stage::kReceiving) {
     const auto message = channel_.in.Take(kMaxMessageBytes);
     if (!message) {
-      interrupt_.ThrowIfRequested();
+      interrupt_.BeginWork();
       channel_.await_input();
       continue;
     }

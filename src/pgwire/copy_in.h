@@ -22,6 +22,8 @@ struct Channel {
   // Shared by all connections. A COPY holds a thread while it waits for its client, so it must take one of these.
   std::counting_semaphore<>& copy_slots;
   ScratchPool* spool_folders = nullptr;
+  // Whether bytes have arrived that are not in `in` yet. Any thread may ask.
+  std::function<bool()> has_unread_input = [] { return false; };
 };
 
 // The data of one COPY FROM STDIN. The socket is read only as fast as the session asks, which holds the client back.

@@ -55,11 +55,13 @@ void OwedAnswers::Settle() {
     if (fault && FailsWithAnyValues(*fault, *prepared)) throw Error(*fault);
     if (is_bound && prepared->promised && Differ(prepared->promised->columns, columns)) throw pgtypes::ChangedResult();
   };
-  WhileDescribing(check);
+  WhileDescribing(check, is_bound);
 }
 
-void OwedAnswers::WhileDescribing(absl::FunctionRef<void()> describe) {
-  Around(describe, [](const Error&) { return Step::kParse; });
+// A client that binds without waiting counts on the name, unless its text is wrong. One that only prepares takes any
+// error to mean that the name is free.
+void OwedAnswers::WhileDescribing(absl::FunctionRef<void()> describe, bool binds) {
+  Around(describe, [&](const Error& error) { return binds && !MayBeFaultOfText(error) ? Step::kBind : Step::kParse; });
 }
 
 void OwedAnswers::WhileStarting(absl::FunctionRef<void()> start) {

@@ -42,7 +42,8 @@ class OwedAnswers {
   // The caller sees to it that the statement has its tree.
   void Settle();
   // Both answer, and then do the work. If that throws, they take back the answers that the error stands in for.
-  void WhileDescribing(absl::FunctionRef<void()> describe);
+  // `binds` says that the client has sent the statement's Bind.
+  void WhileDescribing(absl::FunctionRef<void()> describe, bool binds);
   void WhileStarting(absl::FunctionRef<void()> start);
   // Answers without a check.
   void Pay();

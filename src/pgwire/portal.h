@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "pgtypes/values.h"
+#include "pgwire/backend.h"
 #include "pgwire/kept_memory.h"
 #include "pgwire/limits.h"
 #include "sql/statement.h"
@@ -80,6 +81,9 @@ struct Portal {
   std::shared_ptr<pgtypes::Rows> rows;  // A FETCH shares its cursor's.
   uint64_t rows_allowed = kAllRows;
   bool has_given_all_rows = false;
+  // This is null until its transaction changes a setting while it is open.
+  std::unique_ptr<SettingsChange> settings;
+  bool are_settings_checked = true;
   KeptMemory::Share share;
   KeptMemory::Share tree_share;
 

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -69,6 +70,11 @@ Instant Socket::LastArrival() const {
   socklen_t size = sizeof info;
   getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return Now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
+bool Socket::HasUnreadBytes() const {
+  int count = 0;
+  return ioctl(descriptor(), FIONREAD, &count) == 0 && count > 0;
 }
 
 static std::optional<boost::asio::ip::address> PeerOf(int descriptor) {

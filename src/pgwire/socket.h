@@ -43,6 +43,8 @@ class Socket {
   std::string PeerHost() const;
   // When the last bytes reached this host, whether or not we were running. From any thread.
   Instant LastArrival() const;
+  // Any thread may ask this too.
+  bool HasUnreadBytes() const;
   // From here on, the calls also carry out the TLS handshake. SIGPIPE must be ignored.
   void StartTls(const TlsIdentity& identity) { tls_ = identity.Accept(descriptor()); }
   // Whether the unread bytes start a TLS handshake. Empty if there are none yet.

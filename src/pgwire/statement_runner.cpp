@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "pgtypes/changed_result.h"
+#include "pgwire/control.h"
 #include "pgwire/copy_out.h"
 #include "pgwire/keeping.h"
 #include "sql/parse/clauses.h"
@@ -21,6 +22,12 @@ void RemoveOneOrAll(Registry<T>& registry, const std::optional<std::string>& nam
 }
 
 bool IsWaitingQuery(const Portal& portal) { return !portal.started && portal.prepared->As<sql::Query>(); }
+
+// PostgreSQL has computed all rows of a cursor WITH HOLD once its transaction has committed.
+bool IsBeingComputed(const Portal& portal) {
+  const bool is_query = portal.prepared->As<sql::Query>() || portal.prepared->As<sql::DeclareCursor>();
+  return is_query && portal.rows && !portal.has_given_all_rows && !portal.committed;
+}
 
 bool KeepsPromise(const pgtypes::ResultColumn& told, const pgtypes::ResultColumn& actual) {
   return told.name == actual.name && told.type == actual.type &&
@@ -50,13 +57,24 @@ void StatementRunner::AddPortal(const std::string& name, std::shared_ptr<Portal>
 }
 
 void StatementRunner::KeepSnapshotFor(const std::string& portal_name) {
-  // The unnamed one does not outlast the next statement.
-  const std::shared_ptr<Portal> portal = portal_name.empty() ? nullptr : portals_.Find(portal_name);
-  if (portal && IsWaitingQuery(*portal) && !session_.TakeSnapshot()) StartBoundQueries();
+  const std::shared_ptr<Portal> portal = portals_.Find(portal_name);
+  if (portal && IsWaitingQuery(*portal) && !session_.TakeSnapshot()) StartBoundQueries(/*for_control=*/false);
+}
+
+bool StatementRunner::IsQuick(const sql::Statement& statement) const {
+  return IsControl(statement, session_) && !MayBlock(statement) && portals_.AllOf(std::not_fn(IsWaitingQuery));
+}
+
+void StatementRunner::BeginStatement(const sql::Statement& statement) try {
+  IsControl(statement, session_) ? interrupt_.BeginControl() : interrupt_.BeginWork();
+} catch (const Error& reason) {
+  if (std::holds_alternative<sql::Commit>(statement.body)) session_.EndBlock();
+  session_.NoteRefusal(statement.text, reason);
+  throw;
 }
 
 Check StatementRunner::CheckStatement(const Prepared& prepared) {
-  interrupt_.ThrowIfRequested();
+  interrupt_.BeginWork();
   return session_.CheckStatement(prepared.statement.value(), prepared.declared_types);
 }
 
@@ -67,7 +85,7 @@ pgtypes::Description StatementRunner::Describe(const Prepared& prepared,
     const auto cursor = portals_.Find(fetch->cursor);
     if (cursor && cursor->rows && !fetch->move) description.columns = cursor->rows->columns();
   } else if (prepared.statement && !prepared.As<sql::CloseCursor>() && !prepared.As<sql::Deallocate>()) {
-    interrupt_.ThrowIfRequested();
+    if (sql::QueryOf(*prepared.statement)) interrupt_.BeginWork();
     description = session_.Describe(*prepared.statement, parameter_types);
     if (prepared.As<sql::DeclareCursor>()) description.columns.reset();
   }
@@ -83,7 +101,7 @@ void StatementRunner::Start(Portal& portal, bool last) {
     throw Error(*portal.early_error);
   }
   if (!prepared.statement) return;
-  interrupt_.ThrowIfRequested();
+  BeginStatement(*prepared.statement);
   if (const auto* fetch = prepared.As<sql::Fetch>()) {
     Fetch(portal, *fetch);
   } else if (const auto* close = prepared.As<sql::CloseCursor>()) {
@@ -104,10 +122,20 @@ void StatementRunner::Start(Portal& portal, bool last) {
   if (portal.rows) CheckPromises(portal);
 }
 
+void StatementRunner::BeginPart(Portal& portal) {
+  if (!portal.are_settings_checked) {
+    interrupt_.BeginWork();
+    session_.RefuseIfRowsFollow(*sql::QueryOf(*portal.prepared->statement), portal.parameters, *portal.settings);
+    portal.are_settings_checked = true;
+  }
+  portal.rows->BeginPart();
+}
+
 void StatementRunner::Sync(std::string* unsent_tag) {
   const bool commits = session_.status() == TransactionStatus::kIdle;
   if (commits) portals_.RemoveIf([](const Portal& portal) { return !portal.with_hold; });
   unsynced_ = false;
+  if (SyncIsWork()) interrupt_.BeginWork();
   session_.Sync(unsent_tag);
   if (commits) NoteCommit();
 }
@@ -145,7 +173,7 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
   cursor->RefuseIfFailed(fetch.cursor);
   if (!cursor->rows) throw Error(sqlstate::kUndefinedCursor, "cursor \"{}\" has no rows to fetch", fetch.cursor);
   if (fetch.count == 0 && !fetch.move) throw Error(sqlstate::kNotSupported, "a cursor cannot fetch a row again");
-  cursor->rows->BeginPart();
+  BeginPart(*cursor);
   portal.rows_allowed = fetch.count.value_or(kAllRows);
   if (!fetch.move) {
     portal.tag = "FETCH";
@@ -158,7 +186,7 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
   uint64_t moved = 0;
   absl::Cleanup lose_place = [&] { cursor->Fail(); };
   for (std::string skipped; moved < portal.rows_allowed; skipped.clear()) {
-    interrupt_.ThrowIfRequested();
+    interrupt_.BeginWork();
     const size_t count = cursor->rows->Encode(portal.rows_allowed - moved, formats, skipped);
     if (count == 0) break;
     moved += count;
@@ -194,21 +222,22 @@ void StatementRunner::Discard(Portal& portal, bool last) {
 }
 
 // A portal reads what its Bind saw, so it must be planned before anything that could change that.
-void StatementRunner::StartBoundQueries() {
+void StatementRunner::StartBoundQueries(bool for_control) {
   std::vector<Portal*> waiting;
   portals_.ForEach([&](Portal& portal) {
     if (IsWaitingQuery(portal) && !portal.early_error) waiting.push_back(&portal);
   });
   for (Portal* portal : waiting) {
     try {
-      interrupt_.ThrowIfRequested();
+      if (!for_control) interrupt_.BeginWork();
       unsynced_ = portal->started = true;
       Outcome outcome = session_.Plan(*portal->prepared->statement, portal->parameters);
       portal->tag = std::move(outcome.tag);
       portal->rows = std::move(outcome.rows);
       if (portal->rows) CheckPromises(*portal);
     } catch (const Error& error) {
-      if (error.code().starts_with("57")) throw;  // The client's statement is what was canceled, or took too long.
+      // The client's statement is what was canceled, or took too long.
+      if (!for_control && error.code().starts_with("57")) throw;
       portal->rows.reset();
       portal->started = false;
       portal->early_error = error;
@@ -232,7 +261,16 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   const bool changes_no_answer =
       prepared.As<sql::Query>() || prepared.As<sql::Show>() || savepoint || (set && set->name == "statement_timeout");
   // In a failed transaction it is refused, or ends the portals too.
-  if (!changes_no_answer && session_.status() != TransactionStatus::kFailed) StartBoundQueries();
+  if (!changes_no_answer && session_.status() != TransactionStatus::kFailed)
+    StartBoundQueries(IsControl(*prepared.statement, session_));
+
+  const bool changes_settings = set || rolls_back_part;
+  if (changes_settings) {
+    portals_.ForEach([&](Portal& other) {
+      if (IsBeingComputed(other) && !other.settings)
+        other.settings = std::make_unique<SettingsChange>(session_.CopySettings());
+    });
+  }
 
   std::optional<CopyIn> copy;
   if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, session_, channel_, interrupt_);
@@ -241,6 +279,13 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
       session_.Execute(*prepared.statement, portal.parameters, [&copy] { return copy.value().Next(); }, last);
   if (copy) copy->SkipRest();
   if (commits) NoteCommit();
+  if (changes_settings) {
+    portals_.ForEach([&](Portal& other) {
+      if (!IsBeingComputed(other) || !other.settings) return;
+      other.settings->after = session_.CopySettings();
+      other.are_settings_checked = other.settings->after == other.settings->before;
+    });
+  }
   for (const std::string& notice : outcome.notices) channel_.out.NoticeResponse(notice);
   if (rolls_back_part) {
     // Those opened since may be reading rows that have just been taken back.

@@ -33,6 +33,13 @@ class StatementRunner {
   // Gives the portal its tag and rows. `last` says that the implicit transaction ends after it.
   void Start(Portal& portal, bool last);
 
+  // The client asks for more rows of a portal that has started.
+  void BeginPart(Portal& portal);
+
+  // Whether it is a control statement that needs only a moment.
+  bool IsQuick(const sql::Statement& statement) const;
+  bool SyncIsWork() const { return session_.status() == TransactionStatus::kIdle && session_.has_writes(); }
+
   void Sync(std::string* unsent_tag);
   void Fail(const Error& error, const pgtypes::Rows* being_sent);
   void RefuseInFailedTransaction() const;
@@ -44,11 +51,12 @@ class StatementRunner {
   }
 
  private:
+  void BeginStatement(const sql::Statement& statement);
   void Fetch(Portal& portal, const sql::Fetch& fetch);
   void Declare(Portal& portal, const sql::DeclareCursor& declare, bool last);
   void Discard(Portal& portal, bool last);
   void RunInSession(Portal& portal, bool last);
-  void StartBoundQueries();
+  void StartBoundQueries(bool for_control);
   void NoteCommit();
 
   Session& session_;

@@ -15,21 +15,22 @@ constexpr size_t kMostCalls = 16;
 StatementThreads::StatementThreads(size_t max_threads)
     : pool_(max_threads, 10s, kYoungStatementsPerCpu * UsableCpus()) {}
 
-WaitingRoom::Id StatementThreads::Queue(std::shared_ptr<Client> client, const Claim& claim) noexcept {
+WaitingRoom::Id StatementThreads::Queue(std::shared_ptr<Client> client, const Claim& claim,
+                                        Duration waited_before) noexcept {
   const memory::WorkingFor never_refused(memory::kNobody);
   const std::lock_guard lock(mutex_);
-  const Instant now = Now();
-  const WaitingRoom::Id id = room_.Add(claim, now);
-  waiters_.emplace(id, Waiter{std::move(client), now});
+  const Instant since = Now() - waited_before;
+  const WaitingRoom::Id id = room_.Add(claim, since);
+  waiters_.emplace(id, Waiter{std::move(client), since});
   CallThread();
   return id;
 }
 
-void StatementThreads::Hurry(WaitingRoom::Id id) noexcept {
+std::optional<Duration> StatementThreads::Withdraw(WaitingRoom::Id id) noexcept {
   const memory::WorkingFor never_refused(memory::kNobody);
   const std::lock_guard lock(mutex_);
-  room_.Hurry(id);
-  CallThread();
+  if (!room_.Withdraw(id)) return std::nullopt;
+  return Now() - waiters_.extract(id).mapped().since;
 }
 
 bool StatementThreads::Shed() {
@@ -58,14 +59,14 @@ void StatementThreads::ServeNext() {
   std::unique_lock lock(mutex_);
   --calls_;
   const Instant now = Now();
-  const std::optional<WaitingRoom::Id> id = room_.TakeNext(now);
-  if (!id) return;
-  Waiter waiter = std::move(waiters_.extract(*id).mapped());
+  std::optional<WaitingRoom::Start> start = room_.TakeNext(now);
+  if (!start) return;
+  Waiter waiter = std::move(waiters_.extract(start->id).mapped());
   CallThread();
   lock.unlock();
-  std::exchange(waiter.client, nullptr)->Serve(now - waiter.since);
+  std::exchange(waiter.client, nullptr)->Serve(now - waiter.since, std::move(start->pass));
   lock.lock();
-  room_.Leave(*id);
+  room_.Leave(start->id);
   CallThread();
 }
 

@@ -17,16 +17,17 @@ class StatementThreads {
   class Client {
    public:
     virtual ~Client() = default;
-    virtual void Serve(Duration waited) = 0;
+    virtual void Serve(Duration waited, Pass pass) = 0;
     // This is called on the thread that sheds, so it must not block.
     virtual void Refuse(const Error& reason, Duration waited) = 0;
   };
 
   explicit StatementThreads(size_t max_threads);
 
-  WaitingRoom::Id Queue(std::shared_ptr<Client> client, const Claim& claim) noexcept;
-  void Hurry(WaitingRoom::Id id) noexcept;
-  // Refuses the queries that cannot start in time, and looks for gates that have opened. Returns whether it refused
+  WaitingRoom::Id Queue(std::shared_ptr<Client> client, const Claim& claim, Duration waited_before) noexcept;
+  // If the client still waits, it gets no call, and this says how long it has waited.
+  std::optional<Duration> Withdraw(WaitingRoom::Id id) noexcept;
+  // Refuses the requests that cannot start in time, and looks for gates that have opened. Returns whether it refused
   // any. Call it after queueing queries, and every few milliseconds while any is waiting.
   bool Shed();
   bool is_any_waiting() const { return is_any_waiting_; }

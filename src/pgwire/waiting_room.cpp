@@ -25,34 +25,42 @@ WaitingRoom::Id WaitingRoom::Add(const Claim& claim, Instant now) {
   const Id id = ++last_id_;
   Line& line = lines_[claim.gate.get()];
   line.gate = claim.gate;
-  const bool has_own_timeout = claim.timeout > 0s && claim.timeout <= kLongestWait;
+  const bool is_query = claim.kind != Claim::Kind::kOther;
+  const bool has_own_timeout = claim.timeout > 0s && (claim.timeout <= kLongestWait || !is_query);
   const Instant deadline = now + (has_own_timeout ? claim.timeout : kLongestWait);
   requests_[id] = {.deadline = deadline, .has_own_timeout = has_own_timeout};
-  if (claim.kind != Claim::Kind::kOther) deadlines_.emplace(deadline, id);
+  if (is_query || has_own_timeout) deadlines_.emplace(deadline, id);
   if (line.waiting == 0) {
     line.rush_began = now;
     line.longest_in_rush = 0;
     line.stands = false;
   }
-  Enlist(id, line, {claim.user, claim.kind});
+  Enlist(id, line, {claim.user, claim.kind == Claim::Kind::kNewQuery ? LongestLaneOf(claim.user, line) : claim.kind});
   return id;
 }
 
-void WaitingRoom::Hurry(Id id) {
+// In a lane of its own, a rare kind of query would never be refused, however many of its user's others are.
+Claim::Kind WaitingRoom::LongestLaneOf(uint64_t user, const Line& line) {
+  using enum Claim::Kind;
+  return std::ranges::max({kQuery, kLightQuery, kSeenQuery}, {}, [&](Claim::Kind kind) {
+    const auto lane = line.lanes.find({user, kind});
+    return lane == line.lanes.end() ? 0 : lane->second.waiting.size();
+  });
+}
+
+bool WaitingRoom::Withdraw(Id id) {
   const auto request = requests_.find(id);
-  if (request == requests_.end()) return;
-  Lane& lane = *request->second.lane;
-  if (!lane.has_queries() || !lane.waiting.contains(id)) return;
+  if (request == requests_.end() || !request->second.lane->waiting.contains(id)) return false;
   Delist(id);
-  Enlist(id, *lane.line, {lane.key.first, Claim::Kind::kOther});
-  DropIfUnused(lane);
+  DropIfUnused(*requests_.extract(id).mapped().lane);
+  return true;
 }
 
 // A lane that is passed over has a request running, so there are few to pass.
 WaitingRoom::Lane* WaitingRoom::FindNext() {
   Lane* next = others_.empty() ? nullptr : others_.begin()->second;
   for (const Line& line : lines_ | std::views::values) {
-    const size_t held_from = line.turns.empty() ? 0 : line.HeldFrom();
+    const size_t held_from = line.turns.empty() || !line.has_free_pass() ? 0 : line.HeldFrom();
     if (held_from == 0) continue;
     const auto free = std::ranges::find_if(line.turns, [&](auto turn) { return turn.second->running < held_from; });
     if (free != line.turns.end() && (!next || free->first < next->turn)) next = free->second;
@@ -60,7 +68,7 @@ WaitingRoom::Lane* WaitingRoom::FindNext() {
   return next;
 }
 
-std::optional<WaitingRoom::Id> WaitingRoom::TakeNext(Instant now) {
+std::optional<WaitingRoom::Start> WaitingRoom::TakeNext(Instant now) {
   Lane* lane = FindNext();
   if (!lane) return std::nullopt;
   const Id id = *lane->waiting.begin();
@@ -70,8 +78,9 @@ std::optional<WaitingRoom::Id> WaitingRoom::TakeNext(Instant now) {
   Index(*lane);
   ++lane->running;
   ++lane->line->running;
-  if (lane->has_queries()) lane->line->recent_starts.push_back(now);
-  return id;
+  if (!lane->has_queries()) return Start{id};
+  lane->line->recent_starts.push_back(now);
+  return Start{id, Pass(lane->line->gate)};
 }
 
 void WaitingRoom::Leave(Id id) {
@@ -102,6 +111,7 @@ std::vector<WaitingRoom::Refusal> WaitingRoom::Shed(Instant now) {
     }
     for (const size_t room = RoomIn(line, now); line.waiting > room;)
       refuse_newest(*std::get<Lane*>(*line.by_length.rbegin()));
+    if (line.gate) line.gate->stands = line.stands && line.waiting > 0;
   }
   std::erase_if(lines_, [](auto& line) { return line.second.lanes.empty() && line.second.recent_starts.empty(); });
   return refusals;
@@ -129,8 +139,7 @@ size_t WaitingRoom::RoomIn(Line& line, Instant now) {
 }
 
 void WaitingRoom::Refuse(Id id, Error reason, std::vector<Refusal>& refusals) {
-  Delist(id);
-  DropIfUnused(*requests_.extract(id).mapped().lane);
+  Withdraw(id);
   refusals.push_back({id, std::move(reason)});
 }
 

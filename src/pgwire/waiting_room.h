@@ -18,13 +18,19 @@ namespace varve::pgwire {
 // A *lane* has one user's requests of one kind for one warehouse, and lanes take turns. So if Ada has sent 3,000 tiles
 // and Bob sends one, his is the second to start. While a warehouse's gate is not open, it holds back each lane of
 // queries that runs its equal share or more. The queries for one warehouse form a *line*, which takes any burst. Once a
-// line stands, it is cut to what can start in time, and the longest lane loses its newest.
+// line stands, it is cut to what can start in time, and the longest lane loses its newest. Other requests are shed only
+// at their own timeouts.
 //
-// Each request that was added is given out once, by TakeNext or by Shed. The caller owes a Leave for each that TakeNext
-// gave, and a Shed every few milliseconds while any waits. See journal/overload.md.
+// Each request that was added is given out once, by TakeNext, Shed or Withdraw. The caller owes a Leave for each that
+// TakeNext gave, and a Shed every few milliseconds while any waits. See journal/overload.md.
 class WaitingRoom {
  public:
   using Id = uint64_t;
+
+  struct Start {
+    Id id = 0;
+    Pass pass;
+  };
 
   struct Refusal {
     Id id = 0;
@@ -32,10 +38,10 @@ class WaitingRoom {
   };
 
   Id Add(const Claim& claim, Instant now);
-  // If the request still waits, it is from now on neither held back nor refused, so that it soon hears of a cancel.
-  void Hurry(Id id);
+  // Takes the request out, and returns whether it was still waiting.
+  bool Withdraw(Id id);
   bool HasNext() { return FindNext() != nullptr; }
-  std::optional<Id> TakeNext(Instant now);
+  std::optional<Start> TakeNext(Instant now);
   void Leave(Id id);
   std::vector<Refusal> Shed(Instant now);
 
@@ -73,7 +79,11 @@ class WaitingRoom {
 
     Gate::State state() const { return gate ? gate->state.load() : Gate::State::kOpen; }
     // The gate holds back the lanes that run this many or more.
-    size_t HeldFrom() const { return state() == Gate::State::kOpen ? SIZE_MAX : running / lanes.size(); }
+    size_t HeldFrom() const {
+      if (state() == Gate::State::kOpen) return SIZE_MAX;
+      return std::max<size_t>(running / lanes.size(), gate->is_flooded_by_one ? 1 : 0);
+    }
+    bool has_free_pass() const { return !gate || gate->passes < gate->most_passes; }
   };
 
   struct Request {
@@ -83,6 +93,7 @@ class WaitingRoom {
   };
 
   Lane* FindNext();
+  static Claim::Kind LongestLaneOf(uint64_t user, const Line& line);
   void Enlist(Id id, Line& line, LaneKey key);
   void Delist(Id id);
   void Index(Lane& lane);
@@ -94,7 +105,7 @@ class WaitingRoom {
   std::map<const Gate*, Line> lines_;
   Turns others_;  // The lanes that have no queries, of all lines.
   std::unordered_map<Id, Request> requests_;
-  std::set<std::pair<Instant, Id>> deadlines_;  // Of the queries that wait.
+  std::set<std::pair<Instant, Id>> deadlines_;  // Of the requests that wait.
   size_t waiting_ = 0;
   Id last_id_ = 0;
   uint64_t last_turn_ = 0;

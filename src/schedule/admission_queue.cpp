@@ -93,8 +93,8 @@ void AdmissionQueue::Enqueue(Entries::iterator entry, Instant now) {
       .arrived = entry->second.arrived};
 }
 
-void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
-  Entry& entry = entries_.try_emplace(id, Entry{.stage = Stage::kOverdue, .since = now}).first->second;
+void AdmissionQueue::Continue(Id id, ScanSize size, Instant now, User user) {
+  Entry& entry = entries_.try_emplace(id, Entry{.stage = Stage::kOverdue, .user = user, .since = now}).first->second;
   entry.width = std::max(entry.width, WidthOf(size));
 }
 
@@ -122,13 +122,28 @@ double AdmissionQueue::demand(size_t outside) const {
 }
 
 AdmissionQueue::Appetite AdmissionQueue::AppetiteAt(Instant now) const {
-  const auto waiting = static_cast<size_t>(std::ranges::count_if(entries_ | std::views::values, [](const Entry& entry) {
-    return entry.stage == Stage::kShortWaiting && !entry.size.is_write;
-  }));
+  size_t planning = 0;
+  size_t waiting = 0;
+  for (const Entry& entry : entries_ | std::views::values) {
+    planning += entry.stage == Stage::kPlanning ? 1 : 0;
+    waiting += entry.stage == Stage::kShortWaiting && !entry.size.is_write ? 1 : 0;
+  }
   if (waiting >= Room(now)) return Appetite::kRefuses;
-  // The last places are for those that are on their way already.
-  const bool has_enough = waiting >= kEnoughWaiting || 8 * entries_.size() > 7 * capacity_.statements;
+  const bool has_enough = waiting >= kEnoughWaiting || planning >= kMostOnTheirWay ||
+                          entries_.size() + places_on_the_way() >= capacity_.statements;
   return has_enough ? Appetite::kHasEnough : Appetite::kWantsMore;
+}
+
+// Boyer and Moore's vote finds the only user who can have a majority.
+bool AdmissionQueue::IsFloodedByOne() const {
+  const auto users = entries_ | std::views::values | std::views::transform(&Entry::user);
+  User leader = 0;
+  size_t lead = 0;
+  for (const User user : users) {
+    if (lead == 0) leader = user;
+    user == leader ? ++lead : --lead;
+  }
+  return 2 * static_cast<size_t>(std::ranges::count(users, leader)) > entries_.size();
 }
 
 void AdmissionQueue::Decide(Instant now) {

@@ -68,7 +68,7 @@ class AdmissionQueue {
   // With or without Approach. Each arrival gets one verdict, unless it leaves first.
   void Arrive(Id id, ScanSize size, Instant now, User user = 0);
   // For a statement that was admitted before, and starts another scan or is back from waiting for its client.
-  void Continue(Id id, ScanSize size, Instant now);
+  void Continue(Id id, ScanSize size, Instant now, User user = 0);
   // It is waiting for the store. The next decision takes that into account.
   void NoteCold(Id id, Instant now);
   void Leave(Id id, Instant now);
@@ -78,6 +78,10 @@ class AdmissionQueue {
   // The width of all that runs or waits, if `outside` more wait to join the queue, and are like those in it.
   double demand(size_t outside = 0) const;
   Appetite AppetiteAt(Instant now) const;
+  // So many of the last places are for queries that have been let go and have not approached yet.
+  size_t places_on_the_way() const { return std::clamp(capacity_.statements / 8, kAlwaysQueued, kMostOnTheirWay); }
+  // Whether one user has over half of the statements.
+  bool IsFloodedByOne() const;
   // When the warehouse was last starting or cold. A queue at such a time is no overload.
   Instant last_excused() const { return last_excused_; }
   bool IsLong(ScanSize size) const { return size.rows > MostShortRows(); }

@@ -19,6 +19,8 @@ inline constexpr Duration kLongestRush = 3s;
 // So many may wait however few start, and each for so long.
 inline constexpr size_t kAlwaysQueued = 16;
 inline constexpr Duration kLongestWait = 60s;
+// So many queries may be between the two queues, which is mostly the time that it takes to pin a version.
+inline constexpr size_t kMostOnTheirWay = 64;
 
 // `recent_starts` is how many have left the queue to run within the last kLongestRush.
 inline size_t RoomInStandingQueue(size_t recent_starts) {

@@ -59,6 +59,7 @@ class Session : public pgwire::Session {
     if (status_ == Status::kOpen) status_ = Status::kFailed;
   }
   pgwire::TransactionStatus status() const override { return status_; }
+  bool has_writes() const override { return false; }
   std::string_view client_encoding() const override { return encoding_; }
   std::map<std::string, std::string> TakeChangedSettings() override { return {}; }
   void Cancel(Error) override {}

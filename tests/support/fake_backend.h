@@ -157,6 +157,8 @@ class FakeBackend : public pgwire::Backend {
     }
 
     Status status() const override { return status_; }
+    bool has_writes() const override { return wrote_; }
+    void EndBlock() override { status_ = Status::kIdle; }
     std::map<std::string, std::string> TakeChangedSettings() override { return std::exchange(changed_, {}); }
 
     void Cancel(Error reason) override {

@@ -48,9 +48,12 @@ class Wire:
     def close(self):
         self._stack.close()
 
+    def send(self, *messages):
+        self._socket.sendall(b"".join(messages))
+
     def say(self, *messages, until="Z"):
         """Gives a word for each answer up to the first of the type `until`: its type, and an SQLSTATE or a value."""
-        self._socket.sendall(b"".join(messages))
+        self.send(*messages)
         words = []
         while not words or words[-1][0] != until:
             kind, size = struct.unpack("!ci", self._answers.read(5))

@@ -36,7 +36,7 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
   if (admitted_) {
     return admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
       Judge(queue);
-      queue.Continue(id_, size_, now);
+      queue.Continue(id_, size_, now, user_);
     });
   }
   id_ = planning_id_.exchange(0);
@@ -68,7 +68,7 @@ void Admission::Ticket::SetAway(bool away) {
   const std::lock_guard lock(admission_.mutex_);
   if (!admitted_ || away_.exchange(away) == away) return;
   admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
-    away ? queue.Leave(id_, now) : queue.Continue(id_, size_, now);
+    away ? queue.Leave(id_, now) : queue.Continue(id_, size_, now, user_);
   });
 }
 
@@ -142,7 +142,10 @@ void Admission::Change(const std::string& warehouse,
                      .phase = supply.phase});
   const Instant now = Now();
   change(queue, now);
-  gate->state = StateFor(queue.AppetiteAt(now));
+  const pgwire::Gate::State state = StateFor(queue.AppetiteAt(now));
+  gate->is_flooded_by_one = state != pgwire::Gate::State::kOpen && queue.IsFloodedByOne();
+  gate->state = state;
+  gate->most_passes = queue.places_on_the_way();
   gate->last_excused = queue.last_excused();
   for (const auto [id, admitted, waited_for_workers] : queue.TakeVerdicts()) {
     Ticket& ticket = *waiting_.extract(id).mapped();

@@ -60,9 +60,12 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
   const LoggedQuery logged(run->id());
   const bool limited = budget.left > 0s;
   const Instant deadline = Now() + budget.left;
-  run->BeginWork(limited ? std::optional(deadline) : std::nullopt);
-  const absl::Cleanup end_work = [&] { run->EndWork(); };
+  if (!budget.is_exempt) run->BeginWork(limited ? std::optional(deadline) : std::nullopt);
+  const absl::Cleanup end_work = [&] {
+    if (!budget.is_exempt) run->EndWork();
+  };
   try {
+    if (budget.left < 0s) throw schedule::StatementTimedOut();
     run->cancel()->ThrowIfCanceled();
     run->Paced(work);
   } catch (...) {

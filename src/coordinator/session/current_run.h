@@ -26,7 +26,8 @@ class CurrentRun {
 
 // What is left of a statement's timeout. It runs only while the server works, not while it waits for the client.
 struct TimeBudget {
-  Duration left{};  // Zero for no limit.
+  Duration left{};         // Zero for no limit, and below zero if it was used up before the work began.
+  bool is_exempt = false;  // A control statement is not refused for the coordinator's load either.
 };
 
 // Runs `work` for the statement: cancelable, within its budget, and with a failure recorded in sys.queries.

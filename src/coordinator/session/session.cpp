@@ -14,7 +14,9 @@
 #include "coordinator/write/writes.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/text_rows.h"
+#include "pgwire/control.h"
 #include "sql/parse/clauses.h"
+#include "sql/reuse/wait_for_equal.h"
 #include "sql/setting_names.h"
 
 namespace varve::coordinator {
@@ -167,10 +169,14 @@ Outcome Session::Execute(Call call) {
 Outcome Session::ExecuteWithinLimits(Call call) {
   const sql::Statement& statement = call.statement;
   call.run = NewRun(statement.text);
-  TimeBudget budget{settings().statement_timeout()};
-  const Duration waited = std::exchange(wait_for_thread_, 0s);
-  call.run->NoteWaitForThread(waited);
-  if (budget.left > 0s) budget.left = std::max<Duration>(budget.left - waited, 1us);
+  TimeBudget budget{.is_exempt = true};
+  if (!pgwire::IsControl(statement, *this)) {
+    call.run->NoteWaitForThread(wait_for_thread_);
+    budget = BudgetAfter(std::exchange(wait_for_thread_, 0s));
+  }
+  // The block ends also if the commit fails.
+  if (std::holds_alternative<sql::Commit>(statement.body) && status() == TransactionStatus::kOpen) EndBlock();
+  const absl::Cleanup give_back_pass = [this] { pass_ = {}; };
   Outcome outcome;
   WorkFor(call.run, current_run_, budget, [&] {
     const uint64_t most = AsCount(settings().Show(catalog::kMaxStatementsSetting)).value_or(0);
@@ -238,10 +244,47 @@ Error Session::Explain(Error error) {
 }
 
 bool Session::TakeSnapshot() {
-  if (status() != TransactionStatus::kOpen || state_.work()) return true;
+  if (status() == TransactionStatus::kFailed || state_.work()) return true;
   const auto run = services_.queries.BeginUnlisted(settings().warehouse());
   Complete(run, [&] { state_.BeginReading(*run); });
   return state_.work() != nullptr;
+}
+
+void Session::RefuseIfRowsFollow(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
+                                 const pgwire::SettingsChange& change) {
+  std::set<std::string> changed;
+  for (const auto& [name, value] : change.before) {
+    if (!change.after.contains(name) || change.after.at(name) != value) changed.insert(name);
+  }
+  for (const std::string& name : change.after | std::views::keys) {
+    if (!change.before.contains(name)) changed.insert(name);
+  }
+  const auto run = services_.queries.BeginUnlisted(settings().warehouse());
+  const auto unreported = state_.unreported_version();
+  const absl::Cleanup report_none = [&] { state_.unreported_version() = unreported; };
+  std::optional<std::string> followed;
+  Complete(run, [&] {
+    // Its names must mean what they meant when it was opened.
+    sql::StatementContext context = state_.Context(run);
+    for (auto& [name, value] : context.settings) value = change.before.contains(name) ? change.before.at(name) : value;
+    context.settings.insert_range(
+        change.before | std::views::filter([&](const auto& setting) { return !change.after.contains(setting.first); }));
+    context.as_of = AsCount(change.before.at("as_of"));
+    try {
+      followed = services_.engine.FindSettingRead(query, parameters, std::move(context), changed);
+    } catch (const Error& error) {
+      if (!MissesItsTables(error)) throw;
+      // Its tables have changed since, so only the settings that queries seldom read are taken to be unread.
+      const auto likely = std::ranges::find_if(
+          changed, [](const std::string& name) { return name == sql::kTimeZoneSetting || name.contains('.'); });
+      if (likely != changed.end()) followed = *likely;
+    }
+  });
+  if (!followed) return;
+  throw Error(
+      sqlstate::kNotSupported,
+      "this cursor's rows depend on {}, which has changed since it was opened; set that first, or open it again",
+      sql::WithCapitals(*followed));
 }
 
 std::optional<Duration> Session::idle_limit() const {
@@ -256,6 +299,11 @@ pgwire::Claim Session::ClaimFor(std::string_view text) {
                                                    settings().Show("result_reuse") != "off");
   claim.timeout = settings().statement_timeout();
   return claim;
+}
+
+void Session::NoteWaitForThread(Duration wait, pgwire::Pass pass) {
+  wait_for_thread_ = wait;
+  pass_ = std::move(pass);
 }
 
 void Session::NoteRefusal(std::string_view text, const Error& reason) {
@@ -364,7 +412,6 @@ Outcome Session::Run(const sql::Begin& begin, const Call& call) {
 
 Outcome Session::Run(const sql::Commit&, const Call& call) {
   if (status() == TransactionStatus::kFailed) return Run(sql::Rollback(), call);
-  transaction().set_status(TransactionStatus::kIdle);  // The block ends also if the commit fails.
   writes_.Commit(call.run);
   state_.guard().NoteBeginOrCommit();
   return {"COMMIT"};
@@ -427,12 +474,18 @@ sql::StatementContext Session::ContextOfQuery(const Call& call) {
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
   const bool is_plain = std::holds_alternative<sql::Query>(call.statement.body) && !call.runs_later;
+  const auto give_back_pass = [this] { pass_ = {}; };
+  const sql::OnWaitForEqual needs_no_place(give_back_pass);
+  const auto approach = [this, &call] {
+    call.run->Approach();
+    pass_ = {};
+  };
   // With reuse, a kept result is worth the snapshot that finding it takes.
-  if (is_plain && query.may_scan && settings().Show("result_reuse") == "off") call.run->Approach();
+  if (is_plain && query.may_scan && settings().Show("result_reuse") == "off") approach();
   const auto start = [&](sql::StatementContext context) {
     if (call.runs_later) return services_.engine.ExecuteOnDemand(query, call.parameters, std::move(context));
     if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(context));
-    if (query.may_scan) context.before_planning = [&call] { call.run->Approach(); };
+    if (query.may_scan) context.before_planning = approach;
     const auto derived = context.derived;
     // A refused query counts too, or an overload would hide the queries that cause it.
     const absl::Cleanup offer = [&] {
@@ -461,8 +514,14 @@ std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
                                  {settings().Show("application_name"), client_address_, settings().Show("query_tag")});
 }
 
+TimeBudget Session::BudgetAfter(Duration wait) const {
+  const Duration timeout = settings().statement_timeout();
+  if (timeout == 0s) return {};
+  return {timeout > wait ? timeout - wait : -1us};
+}
+
 void Session::Complete(const std::shared_ptr<QueryRun>& run, const std::function<void()>& work) {
-  TimeBudget budget{settings().statement_timeout()};
+  TimeBudget budget = BudgetAfter(wait_for_thread_);
   WorkFor(run, current_run_, budget, work);
   run->End();
 }

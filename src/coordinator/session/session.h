@@ -31,14 +31,19 @@ class Session : public pgwire::Session {
                           const pgwire::CopySource& copy, bool last) override;
   pgwire::Outcome Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) override;
   bool TakeSnapshot() override;
+  sql::SettingValues CopySettings() const override { return settings().all(); }
+  void RefuseIfRowsFollow(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
+                          const pgwire::SettingsChange& change) override;
   pgwire::Claim ClaimFor(std::string_view text) override;
-  void NoteWaitForThread(Duration wait) override { wait_for_thread_ = wait; }
+  void NoteWaitForThread(Duration wait, pgwire::Pass pass) override;
+  void EndBlock() override { transaction().set_status(pgwire::TransactionStatus::kIdle); }
   void NoteRefusal(std::string_view text, const Error& reason) override;
   size_t CountColumns(const sql::CopyIn& copy) override;
   void Sync(std::string* unsent_tag) override;
   void Fail(const Error& error) override;
   uint64_t user_id() const override { return state_.user().id; }
   pgwire::TransactionStatus status() const override { return state_.transaction().status(); }
+  bool has_writes() const override { return state_.transaction().writes().has_begun || state_.guard().has_written(); }
   sql::Dialect dialect() const override { return settings().dialect(); }
   std::string_view client_encoding() const override { return settings().all().at(kClientEncodingSetting); }
   std::optional<Duration> idle_limit() const override;
@@ -76,6 +81,8 @@ class Session : public pgwire::Session {
   std::unique_ptr<sql::Cursor> StartQuery(const sql::Query& query, const Call& call);
   Error Explain(Error error);
   std::shared_ptr<QueryRun> NewRun(std::string_view sql) const;
+  // Gives the statement timeout, less the wait for a thread.
+  TimeBudget BudgetAfter(Duration wait) const;
   // Does all of a run's work, within the statement timeout.
   void Complete(const std::shared_ptr<QueryRun>& run, const std::function<void()>& work);
   const Settings& settings() const { return state_.settings(); }
@@ -88,7 +95,8 @@ class Session : public pgwire::Session {
   WriteRunner writes_{services_, state_, notices_};
   CurrentRun current_run_{[this](Error error) { return Explain(std::move(error)); }};
   uint64_t savepoints_made_ = 0;
-  Duration wait_for_thread_{};  // The next statement takes this as its own.
+  Duration wait_for_thread_{};  // The next statement that does work takes this as its own.
+  pgwire::Pass pass_;
 };
 
 }  // namespace varve::coordinator

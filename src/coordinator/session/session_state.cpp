@@ -47,6 +47,7 @@ SessionState::SessionState(const Services& services, const pgwire::Login& login)
   for (const auto& [name, value] : login.settings) {
     if (name != kRequestIdSetting) initial.Set(name, Resolve(name, value, run));
   }
+  initial.CheckModes();
   settings_ = SessionSettings(initial);
 }
 
@@ -60,6 +61,22 @@ void SessionState::EndTransaction(bool committed) {
 }
 
 void SessionState::Set(const sql::Set& set, const Call& call) {
+  if (!set.name.ends_with(kIsolationSetting) && !set.name.ends_with(kReadOnlySetting)) return Assign(set, call);
+  ChangeModes([&] { Assign(set, call); });
+}
+
+void SessionState::ChangeModes(const std::function<void()>& assign) {
+  const SessionSettings::Mark before = settings_.mark();
+  try {
+    assign();
+    settings_.CheckModes();
+  } catch (...) {
+    settings_.RollBackTo(before);
+    throw;
+  }
+}
+
+void SessionState::Assign(const sql::Set& set, const Call& call) {
   const bool was_read_only = settings().read_only();
   const std::string isolation = settings().Show(kIsolationSetting);
   if (set.name == kRequestIdSetting) {
@@ -81,11 +98,15 @@ void SessionState::Set(const sql::Set& set, const Call& call) {
 
 void SessionState::Set(const sql::SetTransaction& set, const Call& call) {
   const auto set_mode = [&](const char* name, std::string value) {
-    Set(sql::Set{fmt::format("{}{}", set.sets_defaults ? "default_" : "", name), std::move(value), !set.sets_defaults},
+    Assign(
+        sql::Set{fmt::format("{}{}", set.sets_defaults ? "default_" : "", name), std::move(value), !set.sets_defaults},
         call);
   };
-  if (set.modes.isolation) set_mode(kIsolationSetting, *set.modes.isolation);
-  if (set.modes.read_only) set_mode(kReadOnlySetting, *set.modes.read_only ? "on" : "off");
+  if (!set.modes.isolation && !set.modes.read_only) return;
+  ChangeModes([&] {
+    if (set.modes.isolation) set_mode(kIsolationSetting, *set.modes.isolation);
+    if (set.modes.read_only) set_mode(kReadOnlySetting, *set.modes.read_only ? "on" : "off");
+  });
 }
 
 void SessionState::KeepAccessMode(bool was_read_only, bool is_meant) {
@@ -103,7 +124,8 @@ void SessionState::KeepIsolation(const std::string& level, bool is_meant) {
   const bool is_late = transaction_->has_queried() && !settings().reads_committed();
   if (!is_meant || is_late) settings_.Set(kIsolationSetting, level, true);
   if (is_meant && is_late) {
-    throw Error(sqlstate::kActiveTransaction, "a transaction can become REPEATABLE READ only before its first query");
+    throw Error(sqlstate::kActiveTransaction,
+                "a transaction can become REPEATABLE READ or SERIALIZABLE only before its first query");
   }
   // READ COMMITTED is PostgreSQL's default, so a client may ask for it at any time there.
   if (settings().reads_committed() && !transaction_->writes().has_begun) transaction_->Close();

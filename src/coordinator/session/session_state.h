@@ -37,6 +37,7 @@ class SessionState {
   int32_t process_id() const { return process_id_; }
   const Settings& settings() const { return settings_.current(); }
   RequestGuard& guard() { return guard_; }
+  const RequestGuard& guard() const { return guard_; }
   SessionTransaction& transaction() { return *transaction_; }
   const SessionTransaction& transaction() const { return *transaction_; }
   Transaction* work() { return transaction_->work(); }
@@ -86,6 +87,9 @@ class SessionState {
     bool has_existed = false;     // It has been committed.
   };
 
+  void Assign(const sql::Set& set, const Call& call);
+  // Takes the assignments back, and throws, if they leave a pair of modes that is not supported.
+  void ChangeModes(const std::function<void()>& assign);
   // After a SET, these put back a mode of the transaction that must not change. They throw 25001 if it was meant to.
   void KeepAccessMode(bool was_read_only, bool is_meant);
   void KeepIsolation(const std::string& level, bool is_meant);

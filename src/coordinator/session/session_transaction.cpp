@@ -38,6 +38,7 @@ void SessionTransaction::RollBackTo(const std::string& name) {
   const std::string isolation = settings_.current().Show(kIsolationSetting);
   settings_.RollBackTo(savepoint->settings);
   settings_.Set(kIsolationSetting, isolation, /*local=*/true);
+  if (isolation == kSerializable) settings_.Set(kReadOnlySetting, "on", /*local=*/true);
   guard_.RollBackTo(savepoint->request);
   ForgetFrom(savepoint + 1);
   status_ = pgwire::TransactionStatus::kOpen;

@@ -63,6 +63,7 @@ class SessionTransaction {
   // Lets go of work(). Nothing that the client has read from it counts for conflicts any more.
   void Close() { work_.reset(); }
   WriteState& writes() { return writes_; }
+  const WriteState& writes() const { return writes_; }
 
   // The innermost one's number, or 0.
   uint64_t savepoint() const { return savepoints_.empty() ? 0 : savepoints_.back().number; }

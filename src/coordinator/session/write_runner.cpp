@@ -340,6 +340,7 @@ void WriteRunner::RefuseIfReadOnly() const {
   const Settings& settings = state_.settings();
   if (settings.as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
   if (settings.read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
+  settings.CheckModes();
 }
 
 }  // namespace varve::coordinator

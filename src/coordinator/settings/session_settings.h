@@ -28,6 +28,10 @@ class SessionSettings {
     current_.Set(name, value || !initial_.all().contains(name) ? value : initial_.Show(name));
     if (!local && name != kReadOnlySetting && name != kIsolationSetting) on_commit_.Set(name, current_.Show(name));
   }
+  void CheckModes() const {
+    current_.CheckModes();
+    on_commit_.CheckModes();
+  }
   void ResetAll() { RollBackTo({initial_, initial_}); }
   void Commit() { Settle(on_commit_); }
   void Rollback() { Settle(committed_); }

@@ -30,6 +30,7 @@ void CheckDefault(sql::Engine& engine, catalog::pb::SettingDefault& setting) {
   if (setting.name().empty()) return;
   Settings trial(engine, "");
   if (setting.has_value()) trial.Set(setting.name(), setting.value());
+  trial.CheckModes();
   const std::string value = trial.Show(setting.name());
   if (!std::ranges::contains(kWithDefaults, setting.name())) {
     throw Error(sqlstate::kNotSupported, "only these settings can have a default: {}", fmt::join(kWithDefaults, ", "));

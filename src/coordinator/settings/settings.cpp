@@ -80,9 +80,11 @@ std::string DateStyle(const std::string& name, const std::string& value) {
 
 std::string IsolationLevel(const std::string& name, const std::string& value) {
   std::string level = Lowercase(value);
-  if (level == "repeatable read" || level == "read committed" || level == "read uncommitted") return level;
-  throw Error(level == "serializable" ? sqlstate::kNotSupported : sqlstate::kInvalidParameter,
-              "{} must be 'repeatable read', 'read committed' or 'read uncommitted', not \"{}\"", name, value);
+  if (level == kSerializable || level == "repeatable read" || level == "read committed" || level == "read uncommitted")
+    return level;
+  throw Error(sqlstate::kInvalidParameter,
+              "{} must be 'serializable', 'repeatable read', 'read committed' or 'read uncommitted', not \"{}\"", name,
+              value);
 }
 
 // For a setting that drivers send, but of which we have only one behaviour.
@@ -188,6 +190,13 @@ void Settings::Set(const std::string& name, const std::optional<std::string>& va
   }
   if (name == "default_transaction_read_only") values_[kReadOnlySetting] = values_.at(name);
   if (name == "default_transaction_isolation") values_[kIsolationSetting] = values_.at(name);
+}
+
+void Settings::CheckModes() const {
+  for (const std::string prefix : {"", "default_"}) {
+    if (values_.at(prefix + kIsolationSetting) == kSerializable && values_.at(prefix + kReadOnlySetting) != "on")
+      throw Error(sqlstate::kNotSupported, "SERIALIZABLE without READ ONLY is not supported");
+  }
 }
 
 std::string Settings::Show(const std::string& name) const {

@@ -14,6 +14,7 @@ inline constexpr char kClientEncodingSetting[] = "client_encoding";
 // These two are modes of the current transaction. Each transaction begins with the values of their default_ forms.
 inline constexpr const char* kReadOnlySetting = "transaction_read_only";
 inline constexpr const char* kIsolationSetting = "transaction_isolation";
+inline constexpr const char* kSerializable = "serializable";
 
 // A session's settings, by lowercase name. Copyable, so that a transaction can put them back.
 class Settings {
@@ -22,6 +23,9 @@ class Settings {
 
   // No value means the default. Throws 42704 for an unknown name and 22023 for a bad value.
   void Set(const std::string& name, const std::optional<std::string>& value);
+  // One snapshot is serializable only for a transaction that writes nothing, so this throws 0A000 if one could. Call it
+  // once all the settings of a statement or a login are made.
+  void CheckModes() const;
 
   std::string Show(const std::string& name) const;
   // Those that clients follow through ParameterStatus, under PostgreSQL's spelling of their names.

@@ -37,11 +37,8 @@ TransactionModes ReadTransactionModes(TokenReader& reader) {
     }
     reader.Accept({","});
   }
-  if (modes.isolation == "serializable") {
-    // One snapshot is serializable only for a transaction that writes nothing.
-    if (modes.read_only != true) Unsupported("SERIALIZABLE without READ ONLY");
-    modes.isolation = "repeatable read";
-  }
+  // One snapshot is serializable only for a transaction that writes nothing.
+  if (modes.isolation == "serializable" && modes.read_only != true) Unsupported("SERIALIZABLE without READ ONLY");
   return modes;
 }
 

@@ -5,6 +5,8 @@
 
 #include "base/hash.h"
 
+#include "sql/reuse/wait_for_equal.h"
+
 namespace varve::sql {
 namespace {
 
@@ -41,6 +43,7 @@ ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& 
       own->version = snapshot.version();
       return {.lead = std::make_unique<Lead>(*this, key, own)};
     }
+    OnWaitForEqual::Tell();
     flight->landed.wait(lock, cancel.token(), [&] { return flight->ended; });
     cancel.ThrowIfCanceled();
     result = flight->result;

@@ -125,6 +125,24 @@ def test_queries_behind_a_busy_warehouse_wait_without_threads_and_keep_their_tim
             assert outcome(db) == total == b"499500"
 
 
+def test_a_burst_waits_without_threads_while_the_replicas_are_slow(make_cluster):
+    cluster = make_cluster(workers=1, worker_threads=2)
+    cluster.sql("CREATE TABLE t WITH (file_rows = 250, auto_compact = false) AS FROM range(1000) r(id)")
+    coordinator = psutil.Process(cluster.node("coordinator-0").pid)
+    tile, flood = b"SELECT sum(id + %d) FROM t", 700
+    with contextlib.ExitStack() as stack:
+        options = "-c result_reuse=on -c statement_timeout=1s"
+        dbs = [stack.enter_context(contextlib.closing(cluster.connect(options=options))) for _ in range(flood)]
+        cluster.sql((tile % flood).decode())
+        for replica in cluster.nodes("meta"):
+            cluster.pause(replica.name)
+            stack.callback(cluster.resume, replica.name)
+        for number, db in enumerate(dbs):
+            db.pgconn.send_query(tile % number)
+        assert {db.pgconn.get_result().error_field(DiagnosticField.SQLSTATE) for db in dbs} == {b"57014"}
+        assert coordinator.num_threads() < flood / 2
+
+
 def test_nodes_stay_near_their_flags_beside_runaways_writes_and_faults(pytestconfig):
     command = [
         sys.executable,

@@ -39,6 +39,14 @@ class ConversationTest : public testing::Test {
     return heard;
   }
 
+  // The reason comes while the bytes wait for a thread.
+  std::string SayInterrupted(std::string_view bytes, std::string_view code = sqlstate::kCanceled) {
+    in_.Receive(bytes);
+    conversation_.interrupt().NoteInput();
+    conversation_.interrupt().Request(Error(code, "interrupted"));
+    return Say("");
+  }
+
   test::FakeBackend backend_;
   Inbox in_;
   Outbox out_;
@@ -62,10 +70,10 @@ TEST_F(ConversationTest, RefusesALoneQueryUnparsedInEitherProtocol) {
   const std::string text = "SELECT count(1)";
   for (const std::string& request :
        {Query(text), Extended(text) + kSync, Bind("p", "kept") + Describe('P', "p") + Execute("p") + kSync,
-        Parse(text, "new") + Describe('S', "new") + Bind("", "new") + Execute() + kSync}) {
+        Parse(text) + Describe('S') + Bind() + Execute() + kSync}) {
     in_.Receive(request);
     ASSERT_EQ(conversation_.ClaimForNext().kind, Claim::Kind::kQuery);
-    conversation_.RefuseNext(Error(sqlstate::kOverloaded, "full"));
+    ASSERT_TRUE(conversation_.TryRefuseNext(Error(sqlstate::kOverloaded, "full")));
     EXPECT_EQ(Transcribe(out_), "E(53000) ZI");
     EXPECT_EQ(backend_.TakeLog(), "");
     EXPECT_TRUE(Say(request).contains("D(1)"));
@@ -82,6 +90,15 @@ TEST_F(ConversationTest, ClaimsNothingElseAsALoneQuery) {
         Frame('Q', std::string_view("count(\xff")), Query("BEGIN"), Query(text), Query("COMMIT"), Extended(text)}) {
     in_.Receive(request);
     EXPECT_EQ(conversation_.ClaimForNext().kind, Claim::Kind::kOther) << request;
+    Say("");
+  }
+}
+
+TEST_F(ConversationTest, OnlyALoneQueryOfTablesMayJoinALineOnceItIsParsed) {
+  for (const std::string text :
+       {"FROM t", "FROM sys.queries", "SELECT 1", "FROM t; TRUNCATE t", "TRUNCATE t", "FROM"}) {
+    in_.Receive(Query(text));
+    EXPECT_EQ(conversation_.NextIsLoneScan(), text == "FROM t") << text;
     Say("");
   }
 }
@@ -196,11 +213,45 @@ TEST_F(ConversationTest, CopiesInBothProtocols) {
 }
 
 TEST_F(ConversationTest, CancelsOnlyWorkThatHasArrived) {
-  const Error reason(sqlstate::kCanceled, "canceled");
-  conversation_.interrupt().Request(reason, false);
+  conversation_.interrupt().Request(Error(sqlstate::kCanceled, "canceled"));
   EXPECT_EQ(Say(Query("SELECT count(0)")), "T C(SELECT 0) ZI");
-  conversation_.interrupt().Request(reason, true);
-  EXPECT_EQ(Say(Query("TRUNCATE t") + Query("SELECT count(0)")), "E(57014) ZI T C(SELECT 0) ZI");
+  EXPECT_EQ(SayInterrupted(Query("TRUNCATE t") + Query("SELECT count(0)")), "E(57014) ZI T C(SELECT 0) ZI");
+}
+
+TEST_F(ConversationTest, ACancelPassesOverControlStatements) {
+  EXPECT_EQ(SayInterrupted(Query("BEGIN") + Query("SAVEPOINT a") + Query("TRUNCATE t")),
+            "C(DONE) ZT C(DONE) ZT E(57014) ZE");
+  EXPECT_EQ(SayInterrupted(Query("COMMIT") + Query("DISCARD ALL")), "C(END) ZI C(DONE) ZI");
+  EXPECT_EQ(Say(Query("SELECT count(0)")), "T C(SELECT 0) ZI");
+  EXPECT_EQ(backend_.commits, 0);
+}
+
+TEST_F(ConversationTest, ACancelWaitsForTheRestOfItsRequest) {
+  const std::string request = Extended("SELECT count(1)") + kSync;
+  for (size_t cut = 1; cut <= Extended("SELECT count(1)").size(); ++cut) {
+    std::string heard = SayInterrupted(request.substr(0, cut));
+    heard += Say(request.substr(cut));
+    EXPECT_TRUE(heard.contains("E(57014)")) << cut;
+  }
+}
+
+TEST_F(ConversationTest, AControlThreadStopsBeforeWork) {
+  in_.Receive(Query("BEGIN; SAVEPOINT a; TRUNCATE t"));
+  EXPECT_EQ(conversation_.Advance(Conversation::Thread::kControl), Conversation::Next::kAwaitThread);
+  EXPECT_EQ(backend_.TakeLog(), "[BEGIN][SAVEPOINT a]");
+  EXPECT_EQ(Say(""), "C(DONE) C(DONE) C(DONE) ZT");
+  EXPECT_EQ(SayInterrupted(Query("COMMIT")), "E(57014) ZI");
+}
+
+TEST_F(ConversationTest, ARefusalKeepsTheNameOfAStatementThatIsBoundAtOnce) {
+  for (const std::string name : {"plain", "described"}) {
+    const std::string run = Bind("", name) + Execute() + kSync;
+    in_.Receive(Parse("SELECT count(1)", name) + (name == "plain" ? "" : Describe('S', name)) + run);
+    ASSERT_EQ(conversation_.ClaimForNext().kind, Claim::Kind::kQuery);
+    ASSERT_FALSE(conversation_.TryRefuseNext(Error(sqlstate::kOverloaded, "full")));
+    EXPECT_EQ(SayInterrupted("", sqlstate::kOverloaded), name == "plain" ? "1 2 E(53000) ZI" : "1 E(53000) ZI");
+    EXPECT_EQ(Say(run), "2 D(1) C(SELECT 1) ZI");
+  }
 }
 
 TEST_F(ConversationTest, BoundsStatementsAndPortals) {

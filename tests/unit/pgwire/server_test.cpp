@@ -132,6 +132,24 @@ TEST_F(ServerTest, CancelsWhileEveryThreadIsBusy) {
   EXPECT_EQ(Ask(client, "SELECT count(1)"), "1");
 }
 
+TEST_F(ServerTest, WithoutAFreeThreadControlStatementsRunAndWorkIsCanceledOrTimesOut) {
+  Start({.max_running_statements = 1});
+  const Client hanging = ConnectAndHang();
+  for (const std::string& work : {std::string("TRUNCATE t"), "TRUNCATE t /*" + std::string(100'000, 'x') + "*/"}) {
+    const Client client = Connect();
+    PQsendQuery(client.get(), work.c_str());
+    Cancel(client);
+    EXPECT_EQ(Next(client), "57014");
+  }
+  backend_.timeout = 10ms;
+  const Client client = Connect();
+  EXPECT_EQ(Ask(client, "BEGIN"), "DONE");
+  EXPECT_EQ(Ask(client, "TRUNCATE t"), "57014");
+  EXPECT_EQ(Ask(client, "ROLLBACK"), "END");
+  EXPECT_EQ(Ask(client, "/* It is not guessed. */ DISCARD ALL"), "DONE");
+  EXPECT_EQ(backend_.commits, 0);
+}
+
 TEST_F(ServerTest, AQueryThatItsGateHoldsBackCanStartBeCanceledTimeOutOrBeRefused) {
   Start();
   Client client = Connect();

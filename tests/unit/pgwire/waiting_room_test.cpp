@@ -22,6 +22,11 @@ class WaitingRoomTest : public testing::Test {
     return id;
   }
 
+  // The request's pass is given back at once.
+  std::optional<Id> TakeNext() {
+    return room_.TakeNext(now_).transform([](const WaitingRoom::Start& start) { return start.id; });
+  }
+
   void Pass(Duration time) {
     for (const auto& [id, reason] : room_.Shed(now_ += time)) refused_[id] = reason.code();
   }
@@ -31,7 +36,7 @@ class WaitingRoomTest : public testing::Test {
     for (Duration passed{}; passed < time; passed += 10ms) {
       Add(kAda, arriving / 100);
       for (int i = 0; i < served / 100; ++i) {
-        if (const auto id = room_.TakeNext(now_)) room_.Leave(*id);
+        if (const auto id = TakeNext()) room_.Leave(*id);
       }
       if (is_excused) gate_->last_excused = now_;
       Pass(10ms);
@@ -49,10 +54,10 @@ TEST_F(WaitingRoomTest, LanesTakeTurns) {
   Add(kAda, 3000);
   const Id bobs = Add(kBob);
   const Id write = Add(kAda, 1, kOther);
-  EXPECT_EQ(room_.TakeNext(now_), first);
-  EXPECT_EQ(room_.TakeNext(now_), bobs);
-  EXPECT_EQ(room_.TakeNext(now_), write);
-  EXPECT_EQ(room_.TakeNext(now_), first + 1);
+  EXPECT_EQ(TakeNext(), first);
+  EXPECT_EQ(TakeNext(), bobs);
+  EXPECT_EQ(TakeNext(), write);
+  EXPECT_EQ(TakeNext(), first + 1);
 }
 
 TEST_F(WaitingRoomTest, AStandingLineIsCutToWhatStartsInTimeAndRecoversAtOnce) {
@@ -73,6 +78,18 @@ TEST_F(WaitingRoomTest, AStandingLineIsCutToWhatStartsInTimeAndRecoversAtOnce) {
   Flow(2s, 600, 1000);
   EXPECT_TRUE(refused_.empty());
   EXPECT_EQ(gate_->waiting, 0U);
+}
+
+TEST_F(WaitingRoomTest, AQueryOfANewShapeIsRefusedLikeItsUsersOthers) {
+  Flow(8s, 4000, 1000);
+  EXPECT_TRUE(gate_->stands);
+  const Id bobs = Add(kBob, 1, kNewQuery);
+  const Id adas = Add(kAda, 1, kNewQuery);
+  Pass(0s);
+  EXPECT_TRUE(refused_.contains(adas));
+  EXPECT_FALSE(refused_.contains(bobs));
+  Flow(2s, 0, 1000);
+  EXPECT_FALSE(gate_->stands);
 }
 
 TEST_F(WaitingRoomTest, ALineThatSeldomEmptiesStillTakesABurst) {
@@ -100,15 +117,15 @@ TEST_F(WaitingRoomTest, ALineThatDoesNotDrainOnceTheCachesAreWarmIsCut) {
 
 TEST_F(WaitingRoomTest, ABusyGateHoldsBackOnlyTheQueriesOfThoseWhoRunTheirShare) {
   Add(kAda, 20);
-  for (int i = 0; i < 10; ++i) room_.TakeNext(now_);
+  for (int i = 0; i < 10; ++i) TakeNext();
   gate_->state = Gate::State::kBusy;
   EXPECT_FALSE(room_.HasNext());
   for (const auto& [user, kind] : {std::pair(kBob, kLightQuery), {kAda, kSeenQuery}, {kAda, kOther}}) {
     const Id id = Add(user, 1, kind);
-    EXPECT_EQ(room_.TakeNext(now_), id);
+    EXPECT_EQ(TakeNext(), id);
   }
   const Id elsewhere = room_.Add({std::make_shared<Gate>("other"), kAda, kLightQuery}, now_);
-  EXPECT_EQ(room_.TakeNext(now_), elsewhere);
+  EXPECT_EQ(TakeNext(), elsewhere);
   EXPECT_FALSE(room_.HasNext());
   gate_->state = Gate::State::kOpen;
   EXPECT_TRUE(room_.HasNext());
@@ -116,7 +133,7 @@ TEST_F(WaitingRoomTest, ABusyGateHoldsBackOnlyTheQueriesOfThoseWhoRunTheirShare)
 
 TEST_F(WaitingRoomTest, ABusyGateHoldsBackACrowdOfModestUsers) {
   Add(kAda, 10);
-  while (room_.TakeNext(now_)) continue;
+  while (TakeNext()) continue;
   gate_->state = Gate::State::kBusy;
   for (uint64_t user = 10; user < 1000; ++user) Add(user);
   EXPECT_FALSE(room_.HasNext());
@@ -124,29 +141,57 @@ TEST_F(WaitingRoomTest, ABusyGateHoldsBackACrowdOfModestUsers) {
 
 TEST_F(WaitingRoomTest, AFullGateRefusesAtOnceThoseWhomItHoldsBack) {
   Add(kAda, 10);
-  while (room_.TakeNext(now_)) continue;
+  while (TakeNext()) continue;
   gate_->state = Gate::State::kFull;
   Add(kAda, 5);
   const Id bobs = Add(kBob);
   Pass(0s);
   EXPECT_EQ(refused_.size(), 5U);
-  EXPECT_EQ(room_.TakeNext(now_), bobs);
+  EXPECT_EQ(TakeNext(), bobs);
 }
 
-TEST_F(WaitingRoomTest, AWaitEndsAtTheTimeoutOrTheLongestWaitUnlessItIsHurried) {
+TEST_F(WaitingRoomTest, AWaitEndsAtTheTimeoutOrTheLongestWaitUnlessItIsWithdrawn) {
   gate_->state = Gate::State::kBusy;
   const Id impatient = room_.Add({gate_, kAda, kQuery, 200ms}, now_);
   const Id canceled = room_.Add({gate_, kAda, kQuery, 200ms}, now_);
   const Id patient = Add(kAda);
-  room_.Hurry(canceled);
+  const Id write = room_.Add({gate_, kAda, kOther, 2 * schedule::kLongestWait}, now_);
+  const Id patient_write = Add(kAda, 1, kOther);
+  EXPECT_TRUE(room_.Withdraw(canceled));
+  EXPECT_FALSE(room_.Withdraw(canceled));
   Pass(199ms);
   EXPECT_TRUE(refused_.empty());
   Pass(1ms);
   EXPECT_EQ(refused_.at(impatient), sqlstate::kCanceled);
   Pass(schedule::kLongestWait);
   EXPECT_EQ(refused_.at(patient), sqlstate::kOverloaded);
-  EXPECT_EQ(room_.TakeNext(now_), canceled);
+  EXPECT_FALSE(refused_.contains(write));
+  Pass(schedule::kLongestWait);
+  EXPECT_EQ(refused_.at(write), sqlstate::kCanceled);
+  EXPECT_EQ(TakeNext(), patient_write);
+  EXPECT_FALSE(room_.Withdraw(patient_write));
   EXPECT_EQ(room_.waiting(), 0U);
+}
+
+TEST_F(WaitingRoomTest, OnlySoManyQueriesAreOnTheirWayToTheirWarehouse) {
+  Add(kAda, 900);
+  Add(kBob, 900);
+  std::vector<WaitingRoom::Start> started;
+  while (auto start = room_.TakeNext(now_)) started.push_back(*std::move(start));
+  EXPECT_EQ(started.size(), schedule::kMostOnTheirWay);
+  const Id write = Add(kAda, 1, kOther);
+  EXPECT_EQ(TakeNext(), write);
+  EXPECT_FALSE(room_.HasNext());
+  started.pop_back();
+  EXPECT_TRUE(room_.HasNext());
+}
+
+TEST_F(WaitingRoomTest, AFloodThatPassedNoLineHoldsBackNobodyWhoRunsNothing) {
+  gate_->state = Gate::State::kFull;
+  gate_->is_flooded_by_one = true;
+  const Id bobs = Add(kBob);
+  Pass(0s);
+  EXPECT_EQ(TakeNext(), bobs);
 }
 
 }  // namespace

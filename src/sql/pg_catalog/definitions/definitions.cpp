@@ -337,6 +337,7 @@ constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>
     {"pg_available_extensions", "name default_version installed_version comment text"},
     {"pg_collation", "oid oid, collname text, collnamespace collowner oid, collprovider text, collencoding int4"},
     {"pg_conversion", "oid oid, conname text, conforencoding contoencoding int4"},
+    {"pg_cursors", "name statement text, is_holdable is_binary is_scrollable bool, creation_time timestamptz"},
     {"pg_default_acl", "oid defaclrole defaclnamespace oid, defaclobjtype text, defaclacl text[]"},
     {"pg_enum", "oid enumtypid oid, enumsortorder float4, enumlabel text"},
     {"pg_event_trigger", "oid oid, evtname evtevent text, evtowner evtfoid oid, evtenabled text"},
