@@ -195,10 +195,15 @@ def test_a_write_does_not_wait_for_an_unread_asyncpg_cursor(service):
             tables = "scratch.awaited a, scratch.awaited b, scratch.awaited c"
             await db.cursor(f"SELECT sum((a.n * b.n + c.n) % 7) FROM {tables}")
             await db.execute("INSERT INTO scratch.awaited VALUES (-1)")
-            earlier = await db.cursor("SELECT count(*), min(n), current_setting('TimeZone') FROM scratch.awaited")
-            await db.execute("DELETE FROM scratch.awaited WHERE n < 5; SET LOCAL TimeZone = 'Asia/Tokyo'")
+            earlier = await db.cursor("SELECT count(*), min(n) FROM scratch.awaited")
+            await db.execute("DELETE FROM scratch.awaited WHERE n < 5; SET LOCAL application_name = later")
             await db.execute("DROP TABLE scratch.awaited")
-            assert tuple(await earlier.fetchrow()) == (100001, -1, "UTC")
+            assert tuple(await earlier.fetchrow()) == (100001, -1)
+        with pytest.raises(asyncpg.FeatureNotSupportedError, match="depend on TimeZone"):
+            async with db.transaction():
+                zoned = await db.cursor("SELECT current_setting('TimeZone')")
+                await db.execute("SET LOCAL TimeZone = 'Asia/Tokyo'")
+                await zoned.fetchrow()
         await db.close()
 
     asyncio.run(check())
