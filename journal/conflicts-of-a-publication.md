@@ -23,8 +23,29 @@ Within one commit, the rows that went and did not come back are certainly change
 removed. If that is more, some updated row equals an earlier one, and all rows of the same loads in the replaced files count. Masks
 replace only the changed rows, so they stay exact. A commit that changes no load's rows on balance, such as `SET a = a`, counts for nothing.
 
-This refuses more than is due in one case: an update rewrote a file, changed some rows, and left others that it matched as they were or
-shifted them. The other side then conflicts by any row of that load in that file. The message says so.
+That alone refused too much. An update such as `SET amount = abs(amount)` leaves some of its rows as they were, and the other side then
+conflicted by any row of the load. So a column now clears the doubt if each of its values went once and came once, as an ID's do.
+
+Two cases are still judged wrongly:
+
+- Without such a key, the other rows of the load in a rewritten file conflict though nobody changed them. The message says so.
+- An update that permutes a unique column, so that its rows come to equal each other's earlier values, passes for one that kept the
+  column. Its files are those that such an update would give.
+
+## Cost
+
+These are three publications each, in seconds, on four cores of a crowded machine. The clone updated one row in 97, which rewrote
+every file, and so did the table in the second column. The two programs ran one after the other.
+
+| Rows | Program | Only the clone changed | Both changed |
+|---|---|--:|--:|
+| 1,000 | 0.5.0 | 0.06-0.07 | 0.04-0.07 |
+| 1,000 | This one | 0.06-0.07 | 0.08-0.10 |
+| 1 million | 0.5.0 | 0.67-0.78 | 0.73-0.77 |
+| 1 million | This one | 0.62-0.75 | 4.95-5.98 |
+
+If both have changed, each side's rewritten files are grouped twice by all columns. Writing those groups once, as the balance does,
+would halve that.
 
 ## Repeats that the manual allows
 

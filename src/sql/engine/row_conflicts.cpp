@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "catalog/stored_places.h"
 #include "catalog/tables/definition.h"
@@ -19,6 +20,8 @@ using catalog::pb::Column;
 
 // No version is as high as this, so one number can name a revision and a load.
 constexpr int64_t kLoadsPerStep = int64_t{1} << 36;
+// Each costs a query, so only the columns with the most values are tried.
+constexpr size_t kMostKeysTried = 8;
 
 pb::TableScan ScanOfRows(const catalog::TableName& name, std::vector<Column> columns) {
   columns.push_back(HiddenColumn(catalog::kLoadedVersionColumn));
@@ -72,7 +75,7 @@ bool HaveSameColumns(const Revision& a, const Revision& b) {
 // Some revisions of one table, which are numbered from 1 as its steps.
 struct RowConflicts::Side {
   pb::TableScan scan;
-  std::vector<int64_t> doubted;  // In each of these steps and loads, all rows that went count as changed.
+  std::set<int64_t> doubted;  // In each of these steps and loads, all rows that went count as changed.
 };
 
 pb::TableScan RowConflicts::ScanOfSteps(std::span<const Revision> revisions, std::vector<Column> columns) const {
@@ -83,7 +86,7 @@ pb::TableScan RowConflicts::ScanOfSteps(std::span<const Revision> revisions, std
 }
 
 RowConflicts::Side RowConflicts::Read(std::span<const Revision> revisions, std::vector<Column> columns) const {
-  Side side{ScanOfSteps(revisions, std::move(columns))};
+  Side side{ScanOfSteps(revisions, columns)};
   const std::string text =
       fmt::format("SELECT step, coalesce({}, 0), sum(gone - came)::BIGINT FROM {} WHERE gone > came GROUP BY ALL",
                   LoadOf(side.scan), CountsOf(side.scan, 0));
@@ -93,7 +96,21 @@ RowConflicts::Side RowConflicts::Read(std::span<const Revision> revisions, std::
   for (const auto& row : visible) {
     const auto step = row[0].GetValue<int64_t>();
     if (revisions[step - 1].removed_rows.value_or(UINT64_MAX) > visibly_removed[step])
-      side.doubted.push_back(step * kLoadsPerStep + row[1].GetValue<int64_t>());
+      side.doubted.insert(step * kLoadsPerStep + row[1].GetValue<int64_t>());
+  }
+  if (side.doubted.empty()) return side;
+  // A column tells the rows apart if each of its values went once and came once. No row then took another's place.
+  std::ranges::stable_sort(columns, std::greater(), [&](const Column& column) {
+    return revisions.back().after->Summarize(column.id()).distinct_count();
+  });
+  for (const Column& key : columns | std::views::take(kMostKeysTried)) {
+    if (side.doubted.empty()) break;
+    const pb::TableScan scan = ScanOfSteps(revisions, {key});
+    const std::string keyed =
+        fmt::format("SELECT step * {} + coalesce(c1, 0) FROM {} GROUP BY 1 HAVING bool_and(gone = 1 AND came = 1)",
+                    kLoadsPerStep, CountsOf(scan, 0));
+    for (const auto& row : RowsOf(engine_, {keyed, {scan}}, new_context_()))
+      side.doubted.erase(row[0].GetValue<int64_t>());
   }
   return side;
 }

@@ -25,7 +25,7 @@ struct Revision {
 // Nothing is netted across commits, so a row counts as changed even if another has since come to equal it. Within a
 // commit, an updated row that equals another's earlier values looks like one that a rewritten file has only carried.
 // The commit's count of removed rows shows if there are any. Each row of the files that it replaced then counts as
-// changed, if the commit has visibly changed a row of the same load.
+// changed, if the commit has visibly changed a row of the same load and no key tells those rows apart.
 class RowConflicts {
  public:
   struct SharedRows {

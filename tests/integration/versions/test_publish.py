@@ -100,6 +100,14 @@ def test_a_conflict_names_a_row_and_changes_nothing(db):
         (f"BEGIN | {RETYPE} | COMMIT | UPDATE sales SET id = 9 WHERE id = 1", "40001"),
         (f"{RETYPE} | OPTIMIZE sales", [(1, "10"), (2, "20"), (3, None)]),
         (f"{RETYPE.replace('fix', 'sales')} | UPDATE fix SET amount = 99 WHERE id = 1", "40001"),
+        (
+            "UPDATE fix SET amount = greatest(amount, 15) WHERE id < 3 | DELETE FROM sales WHERE id = 3",
+            [(1, 15), (2, 20)],
+        ),
+        (
+            "UPDATE sales SET amount = greatest(amount, 15) WHERE id < 3 | DELETE FROM fix WHERE id = 3",
+            [(1, 15), (2, 20)],
+        ),
         ("UPDATE fix SET amount = amount | DELETE FROM sales WHERE id > 1", [(1, 10)]),
         ("DELETE FROM fix WHERE id = 1 | BEGIN | DELETE FROM sales WHERE id = 2", [(3, None)]),
         (
@@ -410,3 +418,11 @@ def test_a_join_on_all_columns_of_a_wide_table_is_planned(db):
     same = " AND ".join(f"sales.{name} IS NOT DISTINCT FROM few.{name}" for name in names)
     changed = answer(db, "SELECT count(*) FROM fix WHERE c1 = -1")[0][0]
     assert db.execute(f"DELETE FROM sales USING {few} AS few WHERE {same}").rowcount == changed > 0
+
+
+@pytest.mark.xfail(strict=True, reason="bug 7241")
+def test_a_row_that_a_rewrite_has_only_carried_is_no_conflict_without_a_key(db):
+    play(db, "SET masks = never | TRUNCATE sales | INSERT INTO sales VALUES (1, -1), (1, 2), (2, 2), (3, 2)")
+    play(db, f"{CLONE} | UPDATE fix SET amount = abs(amount) WHERE id = 1 | DELETE FROM sales WHERE id = 3")
+    db.execute(PUBLISH)
+    assert rows(db, "sales") == [(1, 1), (1, 2), (2, 2)]
