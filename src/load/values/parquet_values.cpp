@@ -46,7 +46,7 @@ LogicalType UsualType(const LeafForm& leaf, const LogicalType& stored) {
   if (leaf.kind == Kind::kTimeNanos) return LogicalType::TIME;
   if (leaf.zone == Zone::kStated || leaf.zone == Zone::kImplied) return LogicalType::TIMESTAMP_TZ;
   if (leaf.kind == Kind::kInt96) return LogicalType::TIMESTAMP;
-  if (leaf.kind == Kind::kMonths) return LogicalType::INTERVAL;
+  if (leaf.kind == Kind::kMonths || leaf.kind == Kind::kDuration) return LogicalType::INTERVAL;
   if (leaf.kind == Kind::kPeriodOfSeconds && leaf.scale < duckdb::Interval::SECS_PER_DAY) return LogicalType::TIMESTAMP;
   if (IsPeriod(leaf)) return LogicalType::DATE;
   if (leaf.kind == Kind::kInt128) return LogicalType::HUGEINT;
@@ -164,7 +164,10 @@ class LeafReader {
     const LeafForm& leaf = form_.leaves.at(next_leaf_++);
     if (stored.GetType().id() == LogicalTypeId::VARCHAR && wanted == LogicalType::BLOB) return TextAsBytes(stored);
     if (leaf.kind == Kind::kPlain) return Vector(stored);
-    const bool has_place = wanted.id() != LogicalTypeId::INVALID && !wanted.IsNested();
+    // JSON could hold the stored count as well as the value, but the count alone has lost its unit.
+    const bool is_count = leaf.kind == Kind::kDuration || leaf.kind == Kind::kMonths || IsPeriod(leaf);
+    const bool is_json = wanted.IsJSONType() || embedded::IsJsonb(wanted);
+    const bool has_place = wanted.id() != LogicalTypeId::INVALID && !wanted.IsNested() && !(is_count && is_json);
     const LogicalType type = has_place ? wanted : UsualType(leaf, stored.GetType());
     if (count == 0) return Vector(type);
     if (leaf.kind == Kind::kBytes) return Cast(stored, count, type);  // A nested cast would make escapes of text.

@@ -77,6 +77,16 @@ def test_varve_sql_says_when_the_outcome_is_unknown(cluster):
     assert result.stderr.startswith("ERROR 40003")
 
 
+@pytest.mark.parametrize("output", [">&-", ">/dev/full"])
+@pytest.mark.parametrize("command", [["sql", "-c", "SELECT 1"], ["load", "unheard", "in.csv"]], ids=["sql", "load"])
+def test_a_command_says_when_its_output_cannot_be_written(cluster, tmp_path, command, output):
+    (tmp_path / "in.csv").write_text("n\n1\n")
+    words = ["sh", "-c", f'exec "$@" {output}', "sh", cluster.binary, *command, "--dir", cluster.dir]
+    result = subprocess.run(words, cwd=tmp_path, stderr=subprocess.PIPE, text=True)
+    assert result.returncode != 0
+    assert "40003" in result.stderr
+
+
 @pytest.mark.parametrize("as_argument", [True, False])
 def test_varve_sql_fails_if_it_leaves_a_transaction_open(cluster, as_argument):
     cluster.sql("CREATE OR REPLACE TABLE uncommitted (id INTEGER)")

@@ -102,3 +102,60 @@ def wide_decimals(numbers, kind):
 def test_no_value_is_stored_that_its_type_cannot_hold(loads, column, values):
     loads.create(f"(v {column})")
     assert "row 2" in loads.refusal(loads.parquet({"v": values}))
+
+
+@pytest.mark.parametrize("column", ["TEXT", "TIMETZ"])
+def test_a_time_beyond_the_day_is_never_cast(loads, column):
+    loads.create(f"(v {column})")
+    assert "row 2" in loads.refusal(loads.parquet({"v": pa.array([0, 1767225600 * 10**9]).view(pa.time64("us"))}))
+
+
+@pytest.mark.parametrize("options", [{}, {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}])
+def test_a_decimal_beyond_its_width_does_not_wrap_around(loads, options):
+    loads.create("(v NUMERIC(12, 0))")
+    values = wide_decimals([1, 70000], pa.decimal128(4, 0))
+    assert "row 2" in loads.refusal(loads.parquet({"v": values}, store_decimal_as_integer=True, **options))
+
+
+def with_bytes_changed(path, old, new):
+    before, found, after = path.read_bytes().rpartition(old)
+    assert found
+    path.write_bytes(before + new + after)
+    return path
+
+
+def test_an_integer_beyond_its_width_does_not_wrap_around(loads):
+    loads.create("(v INT)")
+    options = {"compression": "none", "use_dictionary": False, "write_statistics": False, "store_schema": False}
+    file = loads.parquet({"v": pa.array([77], pa.int8())}, **options)
+    assert "333" in loads.refusal(with_bytes_changed(file, b"\x4d\0\0\0", b"\x4d\1\0\0"))
+
+
+@pytest.mark.parametrize(
+    ("encoding", "values"),
+    [
+        ("DELTA_BYTE_ARRAY", [f"value {i % 9}" for i in range(40)]),
+        ("DELTA_LENGTH_BYTE_ARRAY", [f"value {i * i}" for i in range(40)]),
+        ("DELTA_BINARY_PACKED", pa.array([i * i for i in range(40)], pa.int32())),
+    ],
+)
+def test_a_page_of_deltas_whose_blocks_are_empty_is_refused(loads, encoding, values):
+    loads.create("(v TEXT)")
+    file = loads.parquet({"v": values}, compression="none", use_dictionary=False, column_encoding=encoding)
+    # The header says that a block has 128 values, in 4 parts.
+    assert "impossible counts" in loads.refusal(with_bytes_changed(file, b"\x80\x01\x04", b"\x80\x00\x04"))
+
+
+@pytest.mark.parametrize("column", ["JSON", "JSONB"])
+def test_a_duration_keeps_its_unit_in_json(loads, column):
+    loads.create(f"(one {column}, many {column})")
+    seconds = pa.duration("s")
+    loads.load(loads.parquet({"one": pa.array([5], seconds), "many": pa.array([[5]], pa.list_(seconds))}))
+    assert loads.texts() == ['"00:00:05"|["00:00:05"]']
+
+
+@pytest.mark.parametrize("text", ["1677-09-21 00:12:43.145225", "1969-12-31 23:59:59.999999999"])
+def test_a_timestamp_ns_has_its_text_on_every_day(loads, text):
+    loads.create("(v TIMESTAMP_NS)")
+    loads.load(loads.csv(f"v / {text}"))
+    assert loads.texts() == [text]
