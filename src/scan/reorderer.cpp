@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/fallback.h"
+#include "base/require.h"
 #include "base/thread_priority.h"
 #include "columns/part.h"
 #include "columns/reorder.h"
@@ -27,7 +28,7 @@ OrderedUnit::OrderedUnit(duckdb::ClientContext& context, cache::ChunkReader& chu
   UnitColumns source(context, chunks, footers, {.columns = order_->columns(), .reads = std::move(reads)},
                      UnitColumns::Convert::kAlways);
   const uint32_t rows = source.Start(unit_);
-  VARVE_CHECK(rows == source.part().group_rows);
+  VARVE_REQUIRE(rows == source.part().group_rows);
   std::vector<columns::Column> keys;
   keys.reserve(order_->keys.size());
   buckets_.resize(order_->keys.size());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/require.h"
 #include "cache/entry_name.h"
 #include "catalog/files/scan_entry.h"
 #include "columns/encoder.h"
@@ -201,7 +202,7 @@ void UnitColumns::NoteFilter(size_t position, double passing_share) {
 
 const columns::Column& UnitColumns::Get(size_t position) {
   const columns::Column* column = Find(position);
-  VARVE_CHECK(column != nullptr);
+  VARVE_REQUIRE(column != nullptr);
   return *column;
 }
 

@@ -41,7 +41,8 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
   // A sort uses all of its worker's threads, but only one reads for it.
   const uint64_t sorted = std::clamp(total / (2 * std::max<size_t>(supply.holders, 1)),
                                      supply.is_derived ? kLeastDerivedBytes : kLeastWrittenBytes, kMostSortedBytes);
-  const uint64_t target = (supply.sorts ? sorted : std::min(wanted, supply.most_bytes)) / supply.fineness + 1;
+  uint64_t target = (supply.sorts ? sorted : std::min(wanted, supply.most_bytes)) / supply.fineness + 1;
+  if (supply.least_count > 1) target = std::min(target, total / supply.least_count + 1);
 
   std::vector<exec::pb::Partition> partitions;
   for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {

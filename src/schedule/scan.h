@@ -57,6 +57,7 @@ struct ScanRequest {
   // Otherwise its batches are held back until it ends or they pass this, so that a loss can still take them back.
   uint64_t hold_bytes = 0;
   std::optional<bool> keeps_spares;  // Unset: where that pays.
+  uint32_t least_partitions = 1;     // Tests ask for more, since one partition hides a wrong route.
 };
 
 // What one of a stage's scans has beyond the request.

@@ -200,6 +200,7 @@ void StageGraph::ChoosePartitions(Stage& stage) const {
                          .fineness = stage.fineness,
                          .writes = stage.request.fragment.batch_time > 0s};
   supply.sorts = supply.writes && stage.request.fragment.ordered;
+  supply.least_count = stage.request.least_partitions;
   supply.is_derived = stage.request.fragment.is_background;
   for (const WorkerId holder : holders) {
     supply.most_bytes = std::min(supply.most_bytes, workers_.at(holder).partition_bytes);

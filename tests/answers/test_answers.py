@@ -10,9 +10,9 @@
 
 A statement ends with the line that ends in a semicolon. Its rows follow as the protocol's text, in order if it has
 ORDER BY; `--> NO ROWS` stands for none. A case has a schema of its own, and starts with what precedes the file's first
-case. Each query is checked under every combination of SETTINGS, and a case with UPDATE, DELETE or MERGE runs again
-for each way to execute those. Cases run in both dialects, unless they begin with the line `-- only in duckdb`.
-One with the line `-- open bug N` is expected to fail.
+case. Each query is checked under every combination of SETTINGS, and with all short cuts forbidden and forced. A case
+with UPDATE, DELETE or MERGE runs again for each way to execute those. Cases run in both dialects, unless they begin
+with the line `-- only in duckdb`. One with the line `-- open bug N` is expected to fail.
 """
 
 import itertools
@@ -24,12 +24,16 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from tests.support.short_cuts import BOTH_WAYS, SHORT_CUTS, USUAL
+
 SETTINGS = {
     "result_reuse": ["off", "on"],
     "fused_kernels": ["on", "off"],
     "force_exchange": ["off", "shuffle", "broadcast"],
+    SHORT_CUTS: [USUAL],
 }
 COMBINATIONS = [dict(zip(SETTINGS, values, strict=True)) for values in itertools.product(*SETTINGS.values())]
+COMBINATIONS += [COMBINATIONS[0] | {SHORT_CUTS: way} for way in BOTH_WAYS]
 WITHOUT_REUSE = [settings for settings in COMBINATIONS if settings["result_reuse"] == "off"]
 STEP = re.compile(r"^(?!--|$)(.*?;)$\n?((?:^-->.*?$\n?)*)", re.MULTILINE | re.DOTALL)
 QUERY = re.compile(r"\(|(SELECT|WITH|FROM|VALUES|PIVOT|UNPIVOT)\b", re.IGNORECASE)
@@ -76,7 +80,7 @@ def check(db, step, settings):
 
 
 def apply(db, settings):
-    db.execute("; ".join(f"SET {name} = {value}" for name, value in settings.items()))
+    db.execute("; ".join(f"SET {name} = '{value}'" for name, value in settings.items()))
 
 
 @pytest.mark.parametrize(("dialect", "preamble", "steps"), list(read_cases()))

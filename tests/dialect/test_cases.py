@@ -12,8 +12,12 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from tests.support.short_cuts import BOTH_WAYS, SHORT_CUTS
+
 CASES = sorted((Path(__file__).parent / "cases").glob("*.sql"))
 CLUSTER_OPTIONS = {"workers": 2}
+# These only read, so they can be repeated with all short cuts forbidden and forced.
+QUERY = re.compile(r"(--.*\n)*(SELECT|WITH)\b(?![\s\S]*\b(INSERT|UPDATE|DELETE|INTO|set_config)\b)", re.IGNORECASE)
 
 
 def statements_of(file):
@@ -49,7 +53,15 @@ def difference(postgres, varve, statement):
     assert not isinstance(expected, str), f"{statement}\n  PostgreSQL: {expected}"
     refusal = marked("refused", statement)
     is_right = str(got).startswith(f"ERROR {refusal}") if refusal else got == expected
-    return None if is_right else f"{statement}\n  PostgreSQL: {expected}\n  Varve:      {got}"
+    if not is_right:
+        return f"{statement}\n  PostgreSQL: {expected}\n  Varve:      {got}"
+    for way in BOTH_WAYS if QUERY.match(statement) and not refusal else []:
+        varve.execute(f"SET {SHORT_CUTS} = '{way}'")
+        got = answer(varve, statement)
+        varve.execute("RESET {SHORT_CUTS}")
+        if got != expected:
+            return f"{statement}\n  PostgreSQL: {expected}\n  With short_cuts = '{way}': {got}"
+    return None
 
 
 @pytest.fixture(scope="module")

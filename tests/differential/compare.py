@@ -87,7 +87,7 @@ class Comparison(contextlib.AbstractContextManager):
 
     def judge(self, query):
         expected = self.ask_duckdb(query, "enable")
-        answers = self.varve.ask_with_reuse(query)
+        answers = self.varve.ask_with_reuse(query) + self.varve.both_ways(lambda: self.varve.ask(query))
         if is_error(expected):
             return self.judge_without_duckdb(query, expected, answers)
         others = [answer for answer in answers if is_error(answer) or not same_rows(query, expected, answer)]

@@ -92,6 +92,9 @@ class Oracles(contextlib.AbstractContextManager):
         if "unoptimized" in self.oracles:
             opinions.append(("Without the optimiser, it", self.unoptimized.ask(query)))
         opinions += [("Asked again, it", answer) for answer in repeated]
+        if "unoptimized" in self.oracles:
+            titles = ["With no short cut, it", "With all short cuts forced, it"]
+            opinions += zip(titles, self.varve.both_ways(lambda: self.varve.ask(query)), strict=True)
         for oracle, opinion in opinions:
             if verdict := self.weigh(query, opinion, actual):
                 return verdict, difference(oracle, opinion, actual)

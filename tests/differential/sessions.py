@@ -7,6 +7,7 @@ import psycopg
 from psycopg.types.string import TextLoader
 
 from tests.differential.tables import with_ghosts
+from tests.support.short_cuts import BOTH_WAYS, SHORT_CUTS, USUAL
 
 VARVE_TIMEOUT_S = 120
 
@@ -50,6 +51,15 @@ class Session(psycopg.Connection):
             return self.execute(sql, parameters or None).fetchall()
         except psycopg.Error as error:
             return error
+
+    def both_ways(self, ask):
+        """Gives what `ask` does with all short cuts forbidden, and then with all forced."""
+        answers = []
+        for way in BOTH_WAYS:
+            self.set({SHORT_CUTS: way})
+            answers.append(ask())
+        self.set({SHORT_CUTS: USUAL})
+        return answers
 
 
 class VarveSession(Session):

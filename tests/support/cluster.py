@@ -40,8 +40,9 @@ def find_hidden_bugs(folder):
 class Cluster(local_cluster.Cluster):
     """Pass None for an option to get the product's own default. `dialect` becomes the database's."""
 
-    def __init__(self, dir=None, dialect=None, **options):
-        super().__init__(dir, **(TEST_DEFAULTS | options))
+    def __init__(self, dir=None, dialect=None, env=None, has_test_settings=True, **options):
+        for_tests = {"VARVE_TEST_SHORT_CUTS": "on"} if has_test_settings else {}
+        super().__init__(dir, env=for_tests | dict(env or {}), **(TEST_DEFAULTS | options))
         self._dialect_to_set = dialect
 
     def up(self, **options):

@@ -11,6 +11,7 @@ from typing import Any
 
 import duckdb
 
+from tests.support.short_cuts import BOTH_WAYS, SHORT_CUTS, USUAL
 from tools.local_cluster import Cluster
 
 type Rows = Sequence[Sequence[Any]]
@@ -91,10 +92,10 @@ def assert_same_runs(actual: Rows, runs: list[Rows]) -> None:
 
 
 def answers(cluster: Cluster, text: str) -> Iterator[Rows]:
-    """As planned, and with shuffles forced."""
+    """As planned, with shuffles forced, and with all short cuts forbidden and forced."""
     with cluster.connect() as session:
-        for exchange in ("off", "shuffle"):
-            session.execute(f"SET force_exchange = '{exchange}'; SET result_reuse = off")
+        for exchange, way in [("off", USUAL), ("shuffle", USUAL), *(("off", way) for way in BOTH_WAYS)]:
+            session.execute(f"SET force_exchange = {exchange}; SET {SHORT_CUTS} = '{way}'; SET result_reuse = off")
             yield session.execute(text.encode()).fetchall()
 
 

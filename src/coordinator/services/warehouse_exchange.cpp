@@ -4,6 +4,7 @@
 
 #include <random>
 #include "sql/content_names.h"
+#include "sql/short_cuts.h"
 
 namespace varve::coordinator {
 namespace {
@@ -36,6 +37,9 @@ class StatementStream : public sql::BatchStream {
   std::stop_callback<std::function<void()>> on_cancel_;
 };
 
+// A test that forces small partitions gets about so many.
+constexpr uint32_t kSmallPartitions = 5;
+
 // Equal for fragments that compute the same.
 std::string Identity(const sql::Fragment& fragment) {
   std::string identity = fmt::format("{}:{}", fragment.plan.size(), fragment.plan);
@@ -62,6 +66,7 @@ class DispatchingExchange : public sql::Exchange {
         warehouse_(settings.warehouse()),
         stealing_(settings.work_stealing()),
         spares_(settings.Show("shuffle_spares")),
+        has_small_partitions_(sql::ShortCuts::Of(settings.all()).Forces("small_partitions")),
         run_(std::move(run)) {}
 
   std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
@@ -129,6 +134,10 @@ class DispatchingExchange : public sql::Exchange {
     request.query = query_;
     request.attempt = attempt_;
     if (spares_ != "auto") request.keeps_spares = spares_ == "always";
+    if (has_small_partitions_ && request.fragment.driven_by_partitions()) {
+      request.least_partitions = kSmallPartitions;
+      sql::NoteTaken("small_partitions");
+    }
     return request;
   }
 
@@ -142,6 +151,7 @@ class DispatchingExchange : public sql::Exchange {
   const std::string warehouse_;
   const bool stealing_;
   const std::string spares_;
+  const bool has_small_partitions_;
   const std::shared_ptr<QueryRun> run_;
 
   uint64_t query_ = 0;

@@ -11,6 +11,7 @@
 #include "embedded/instance.h"
 #include "exec/flat/operators.h"
 #include "sql/fragment/fragment_plan.h"
+#include "sql/short_cuts.h"
 #include "sql/wire/set_cutter.h"
 
 namespace varve::exec {
@@ -117,6 +118,7 @@ Runner::Runner(bool may_hold_partitions, const RunnerSetup& setup)
   sql::CutSets(setup.plan, *plan);
   holds_partitions_ =
       may_hold_partitions && setup.plan.fused() && setup.plan.driven_by_partitions() && flat::UseOperators(plan);
+  if (holds_partitions_) sql::NoteTaken("flat_operators");
   statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(std::move(plan));
   duckdb::PhysicalPlan& physical = *statement_->physical_plan;
   output_ = routed_ ? &physical.Make<ShuffleSink>(physical.Root(), *setup.shuffles, setup.plan)

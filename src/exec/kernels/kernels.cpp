@@ -91,6 +91,7 @@ class Fragment : public OpenFragment {
     if (!choice.pipeline) return false;
     pipeline_ = std::move(*choice.pipeline);
     depth_ = choice.depth;
+    if (sql::AreShortCutsTested()) std::ranges::for_each(sql::kernels::ShortCutsIn(pipeline_), sql::NoteTaken);
     if (!reads_partitions()) SetRequest(ScanFilters());
     if (setup_.plan.has_whole_scan()) pipeline_.shortlist = sql::ShortlistOf(context(), setup_.plan.whole_scan());
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "base/packed_bits.h"
+#include "base/require.h"
 #include "embedded/append_rows.h"
 #include "exec/shuffle/slice.h"
 
@@ -331,7 +332,7 @@ class ReplyBuffer : public duckdb::VectorBuffer {
 ShuffleWriter::ShuffleWriter(ShuffleStore& store, const pb::ShuffleTask& task, const duckdb::vector<LogicalType>& types,
                              const sql::pb::Folding* folding)
     : store_(store), query_(task.query()), buckets_(task.buckets()), bucket_bytes_(buckets_) {
-  VARVE_CHECK(std::has_single_bit(buckets_) && buckets_ <= 1 << 16 && types.size() > 1);
+  VARVE_REQUIRE(std::has_single_bit(buckets_) && buckets_ <= 1 << 16 && types.size() > 1);
   if (folding != nullptr) folder_.emplace(*folding, types);
   const duckdb::vector<LogicalType> kept(types.begin(), types.end() - 1);
   for (const LogicalType& type : kept) row_bytes_ += FixedBytes(type);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/require.h"
 #include "embedded/column_type.h"
 #include "embedded/order_key.h"
 #include "sql/copies/copy_columns.h"
@@ -83,7 +84,7 @@ duckdb::DataChunk* CopiedRows::Next() {
   if (!read) return nullptr;
   // The sort takes it that the rows come in the order of their origins.
   const std::pair first_origin(rows_.input(), rows_.positions().front());
-  VARVE_CHECK(std::exchange(last_origin_, {rows_.input(), rows_.positions().back()}) < first_origin);
+  VARVE_REQUIRE(std::exchange(last_origin_, {rows_.input(), rows_.positions().back()}) < first_origin);
   const auto values_of = [&](catalog::ColumnId column) -> duckdb::Vector& {
     return read->data.at(PlaceOf(reading_, column));
   };

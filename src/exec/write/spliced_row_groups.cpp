@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/require.h"
 #include "embedded/column_type.h"
 #include "load/support/vector_leaves.h"
 #include "load/write/parquet_format.h"
@@ -140,7 +141,7 @@ std::optional<load::SplicedRowGroup> SplicedRowGroups::Next() {
   ReadKept(row_group, group);
   for (; next_ != nullptr && rows_.row_group() == row_group; next_ = rows_.Next()) AddFreshValues(*next_, group);
   const bool keeps_any = std::ranges::any_of(group.kept, [](const auto& chunk) { return chunk.has_value(); });
-  VARVE_CHECK(!keeps_any || group.rows == footer_->row_groups[row_group].rows);
+  VARVE_REQUIRE(!keeps_any || group.rows == footer_->row_groups[row_group].rows);
   return group;
 }
 
@@ -164,7 +165,7 @@ void SplicedRowGroups::ReadKept(size_t row_group, load::SplicedRowGroup& group) 
   for (std::optional<load::KeptChunk>& chunk : group.kept) {
     if (!chunk) continue;
     cache::Found found = bytes_.Read(*id++, chunk->checksum);
-    VARVE_CHECK(!found.is_form);
+    VARVE_REQUIRE(!found.is_form);
     chunk->bytes = found.bytes;
     chunk->owner = std::move(found.owner);
     group.bytes += found.bytes.size();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/require.h"
 #include "load/iceberg/share.h"
 #include "load/sources/fetch.h"
 #include "load/support/rejects.h"
@@ -62,7 +63,7 @@ pb::StoreInput StoreInputOf(const load::InputOptions& options) {
   input.set_filename_column(format.filename_column);
   input.set_rejects_table(format.rejects_table);
   input.set_reject_limit(format.reject_limit);
-  VARVE_CHECK(OptionsOf(input).format == format);  // Or a new option would be ignored in large loads only.
+  VARVE_REQUIRE(OptionsOf(input).format == format);  // Or a new option would be ignored in large loads only.
   return input;
 }
 

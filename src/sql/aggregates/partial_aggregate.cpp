@@ -14,6 +14,7 @@
 #include "sql/aggregates/repeating_columns.h"
 #include "sql/aggregates/round_trip.h"
 #include "sql/aggregates/set_functions.h"
+#include "sql/short_cuts.h"
 
 namespace varve::sql {
 namespace {
@@ -116,6 +117,7 @@ PartialAggregate& AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& 
     choices.push_back(ChooseExport(context, aggregate, expression->Cast<BoundAggregateExpression>(), distincts));
     if (choices.back() && choices.back()->has_distinct_values()) {
       choices.back()->mutable_distinct_values()->set_part_bits(part_bits);
+      NoteTaken("distinct_sets");
     }
   }
   std::vector<uint32_t> repeating_columns = FindRepeatingColumns(context, aggregate);

@@ -6,6 +6,7 @@
 #include "sql/estimates/key_sources.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/partitioning.h"
+#include "sql/logical/statement_short_cuts.h"
 
 namespace varve::sql {
 namespace {
@@ -22,6 +23,9 @@ bool Suits(duckdb::ClientContext& context, duckdb::LogicalGet& scan, duckdb::idx
            const duckdb::LogicalType& type) {
   const TableScanData& data = *AsTableScan(scan);
   if (duckdb::IsVirtualColumn(index) || !kernels::EqualsByBytes(type)) return false;
+  const ShortCuts short_cuts = ShortCutsOf(context);
+  if (!short_cuts.Allows("vocabularies")) return false;
+  if (short_cuts.Forces("vocabularies")) return true;
   const uint64_t values = data.table->Summarize(data.scan.columns(static_cast<int>(index)).id()).distinct_count();
   if (values < kFewestValues || values > std::min(kMostValues, data.table->row_count() / kFewestRowsPerValue))
     return false;
@@ -51,6 +55,7 @@ std::vector<uint32_t> FindRepeatingColumns(duckdb::ClientContext& context, duckd
         columns.push_back(data->scan.columns(static_cast<int>(index)).id());
     }
   }
+  if (!columns.empty()) NoteTaken("vocabularies");
   return columns;
 }
 

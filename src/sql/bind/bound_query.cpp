@@ -11,6 +11,7 @@
 #include <duckdb/planner/subquery/branch_subquery_hook.hpp>
 
 #include "base/error.h"
+#include "base/require.h"
 #include "sql/bind/changed_rows.h"
 #include "sql/bind/changed_table.h"
 #include "sql/bind/dialect_scope.h"
@@ -181,7 +182,7 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   if (statement.type == duckdb::StatementType::INSERT_STATEMENT) {
     KeepInsertedRows(query);
   } else {
-    VARVE_CHECK(scan);
+    VARVE_REQUIRE(scan);
     KeepChangedRows(query, *scan);
   }
   return query;

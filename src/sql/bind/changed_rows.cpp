@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/require.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/written_values.h"
 #include "sql/dialect/numbers/row_places.h"
@@ -261,7 +262,7 @@ duckdb::LogicalGet* ScanThatGives(LogicalOperator& op, duckdb::ColumnBinding col
 // alone, and fails if it may not change one.
 void HeedRule(LogicalOperator& input, Change& change, LogicalOperatorType statement) {
   duckdb::LogicalGet* found = ScanThatGives(input, ColumnsUsedBy(*change.row_id[0]).at(0));
-  VARVE_CHECK(found != nullptr);
+  VARVE_REQUIRE(found != nullptr);
   pb::TableScan& scan = AsTableScan(*found)->scan;
   if (!scan.has_row_rule()) return;
   const auto reads_column = [](const duckdb::ColumnIndex& column) {
@@ -273,7 +274,7 @@ void HeedRule(LogicalOperator& input, Change& change, LogicalOperatorType statem
   }
   if (statement == LogicalOperatorType::LOGICAL_DELETE) return;
   change.ruled = &scan;
-  VARVE_CHECK(input.type == LogicalOperatorType::LOGICAL_PROJECTION);
+  VARVE_REQUIRE(input.type == LogicalOperatorType::LOGICAL_PROJECTION);
   for (size_t place = 0, count = ColumnsOfRule(scan.row_rule()).size(); place < count; ++place) {
     input.expressions.push_back(RuleColumn(*found, place));
     change.old_values.push_back(ColumnOf(input, input.expressions.size() - 1));

@@ -6,6 +6,7 @@
 #include <duckdb/storage/table_storage_info.hpp>
 
 #include <duckdb/parser/expression/constant_expression.hpp>
+#include "base/require.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
@@ -75,7 +76,7 @@ class TableEntry : public ReadOnlyEntry {
     StatementState& state = *StatementState::Find(connection);
     catalog::Snapshot& snapshot = *state.context.snapshot;
     data->table = embedded::FromDuckDb([&] { return snapshot.FindTable({schema.name, name}, version_); });
-    VARVE_CHECK(data->table);
+    VARVE_REQUIRE(data->table);
     auto& bound = connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
     data->slot = bound.size();
     bound.push_back(data->table);

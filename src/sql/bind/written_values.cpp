@@ -6,6 +6,7 @@
 
 #include <ranges>
 
+#include "base/require.h"
 #include "embedded/time_places.h"
 #include "sql/dialect/binding.h"
 #include "sql/dialect/typed_text.h"
@@ -55,7 +56,7 @@ std::vector<catalog::pb::Column> StoredColumnsOf(duckdb::ClientContext& connecti
                                                  const duckdb::TableCatalogEntry& table) {
   catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
   const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
-  VARVE_CHECK(stored);
+  VARVE_REQUIRE(stored);
   return stored->definition().columns;
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/require.h"
 #include "embedded/order_key.h"
 
 namespace varve::sql {
@@ -88,7 +89,7 @@ void CopyMarker::AddRun(uint64_t end, const std::optional<std::string>& key) {
 const pb::CopyFacts& FactsOfCopy(const catalog::DerivedPart& part) {
   return part.Decoded([](const catalog::pb::DerivedPart& stored) {
     pb::CopyFacts facts;
-    VARVE_CHECK(facts.ParseFromString(stored.facts()));
+    VARVE_REQUIRE(facts.ParseFromString(stored.facts()));
     return facts;
   });
 }

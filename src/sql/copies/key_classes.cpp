@@ -8,6 +8,7 @@
 #include "base/bounded_map.h"
 #include "base/error.h"
 #include "base/fallback.h"
+#include "base/require.h"
 #include "embedded/integers.h"
 #include "sql/derived/derived_use.h"
 
@@ -34,7 +35,7 @@ uint64_t Distance(int64_t from, int64_t to) { return static_cast<uint64_t>(to) -
 }  // namespace
 
 KeyClasses::KeyClasses(const pb::KeyClasses& stored) : classes_(stored.classes().begin(), stored.classes().end()) {
-  VARVE_CHECK(stored.key_steps_size() == stored.classes_size());
+  VARVE_REQUIRE(stored.key_steps_size() == stored.classes_size());
   keys_.reserve(classes_.size());
   uint64_t key = 0;
   for (const uint64_t step : stored.key_steps()) keys_.push_back(static_cast<int64_t>(key += step));
@@ -47,7 +48,7 @@ std::shared_ptr<const KeyClasses> KeyClasses::Read(const catalog::pb::DataFile& 
   if (auto found = kept.Find(attachment.footer_checksum())) return found;
   // It may take 100 MB, so it is made on the reader's account, which can be refused.
   pb::KeyClasses stored;
-  VARVE_CHECK(stored.ParseFromString(host.ReadAttachment(attachment)));
+  VARVE_REQUIRE(stored.ParseFromString(host.ReadAttachment(attachment)));
   auto mapping = std::make_shared<const KeyClasses>(stored);
   kept.Insert(attachment.footer_checksum(), mapping, mapping->bytes());
   return mapping;

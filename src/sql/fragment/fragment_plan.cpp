@@ -16,6 +16,7 @@
 
 #include "base/error.h"
 #include "base/fallback.h"
+#include "base/require.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/aggregates/partial_aggregate.h"
 #include "sql/estimates/key_filter.h"
@@ -44,7 +45,7 @@ const std::pair<const std::string, std::string> kReuseAllowed = {"result_reuse",
 
 std::string Setting(const ClientContext& context, const std::string& name) {
   duckdb::Value value;
-  VARVE_CHECK(context.TryGetCurrentSetting(name, value));
+  VARVE_REQUIRE(context.TryGetCurrentSetting(name, value));
   return value.ToString();
 }
 
@@ -180,7 +181,7 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
   plan.set_now_us(duckdb::MetaTransaction::Get(context).start_timestamp.value);
   const StatementState* statement = StatementState::Find(context);
   plan.set_result_reuse(statement && std::ranges::contains(statement->context.settings, kReuseAllowed));
-  plan.set_fused(kernels::IsAllowed(context));
+  plan.set_fused(kernels::IsAllowed(context, root));
   plan.set_operators(SerializeNarrowly(root));
   ForEachOperator(root, [&](LogicalOperator& op) {
     pb::OperatorNote& note = *plan.add_notes();

@@ -10,6 +10,7 @@
 #include "sql/estimates/cardinality.h"
 #include "sql/estimates/estimates.h"
 #include "sql/estimates/key_sources.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/prune/pruning.h"
 
 namespace varve::sql {
@@ -92,10 +93,8 @@ std::optional<pb::OwnKeys> FindOwnKeys(duckdb::ClientContext& context, duckdb::L
     if (data.unlisted || data.scan.files_size() > kMostFiles) break;
     double row_groups = 0;
     for (const catalog::pb::DataFile& file : data.scan.files()) row_groups += file.row_groups();
-    if (EstimateGroups(context, *child, {group.get()}) < kFewestKeysInRowGroup * row_groups ||
-        !IsClusteredBy(scan, sources[0].column)) {
-      continue;
-    }
+    const bool pays = EstimateGroups(context, *child, {group.get()}) >= kFewestKeysInRowGroup * row_groups;
+    if (!ShortCutsOf(context).Wants("own_keys", pays) || !IsClusteredBy(scan, sources[0].column)) continue;
     const catalog::ColumnId id = PrunableColumn(scan, sources[0].column).value();
     const auto column = std::ranges::find(data.scan.columns(), id, &catalog::pb::Column::id);
     if (column == data.scan.columns().end() || column->has_absent_value()) continue;

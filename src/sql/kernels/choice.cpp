@@ -3,7 +3,7 @@
 #include <duckdb/planner/operator/logical_cte.hpp>
 
 #include "sql/kernels/shortlist.h"
-#include "sql/logical/statement_state.h"
+#include "sql/logical/statement_short_cuts.h"
 
 namespace varve::sql::kernels {
 
@@ -11,7 +11,29 @@ bool IsAllowed(duckdb::ClientContext& context) {
   const StatementState* statement = StatementState::Find(context);
   if (statement == nullptr) return true;
   const auto setting = statement->context.settings.find(kSetting);
-  return setting == statement->context.settings.end() || setting->second == "on";
+  return (setting == statement->context.settings.end() || setting->second == "on") &&
+         ShortCuts::Of(statement->context.settings).Allows("kernels");
+}
+
+bool IsAllowed(duckdb::ClientContext& context, duckdb::LogicalOperator& root) {
+  if (!IsAllowed(context)) return false;
+  const ShortCuts short_cuts = ShortCutsOf(context);
+  if (!short_cuts.forbids_any()) return true;
+  duckdb::LogicalOperator* driving = &root;
+  while (!driving->children.empty()) driving = driving->children[0].get();
+  if (AsTableScan(*driving) == nullptr) return short_cuts.Allows("flat_operators");
+  const std::optional<Pipeline> pipeline = ChoosePath(root).pipeline;
+  return !pipeline || std::ranges::all_of(ShortCutsIn(*pipeline), [&](ShortCut cut) { return short_cuts.Allows(cut); });
+}
+
+std::vector<ShortCut> ShortCutsIn(const Pipeline& pipeline) {
+  std::vector<ShortCut> cuts = {"kernels"};
+  if (pipeline.top_rows != 0) cuts.push_back(ShortCut("top_rows"));
+  for (const Relation& relation : pipeline.relations) {
+    if (relation.band_value) cuts.push_back(ShortCut("bands"));
+    if (relation.pair_test) cuts.push_back(ShortCut("pair_tests"));
+  }
+  return cuts;
 }
 
 Choice ChoosePath(duckdb::LogicalOperator& root) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "sql/kernels/pipeline.h"
+#include "sql/short_cuts.h"
 
 // Which path a fragment takes.
 namespace varve::sql::kernels {
@@ -15,6 +16,9 @@ inline constexpr const char* kSetting = "fused_kernels";
 
 // By the session's setting.
 bool IsAllowed(duckdb::ClientContext& context);
+// For one fragment, which takes the general path if the kernels would use a short cut that is forbidden.
+bool IsAllowed(duckdb::ClientContext& context, duckdb::LogicalOperator& root);
+std::vector<ShortCut> ShortCutsIn(const Pipeline& pipeline);
 
 struct Choice {
   std::optional<Pipeline> pipeline;  // Empty if the general path runs everything.

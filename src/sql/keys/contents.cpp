@@ -3,6 +3,7 @@
 #include "sql/keys/small_tables.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/row_test.h"
+#include "sql/short_cuts.h"
 #include "sql/split/look_ups.h"
 #include "sql/split/small_sides.h"
 
@@ -28,7 +29,9 @@ void NameContentsBut(uint64_t largest, duckdb::ClientContext& connection, duckdb
     }
     std::ranges::sort(columns, {}, &catalog::pb::Column::id);
     data->scan.set_content(ContentOf(connection, data->table, columns));
-    if (!data->scan.content().empty()) data->table = Unwatched(data->table);
+    if (data->scan.content().empty()) return;
+    data->table = Unwatched(data->table);
+    NoteTaken("content_names");
   });
 }
 

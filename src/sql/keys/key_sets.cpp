@@ -16,6 +16,7 @@
 #include "sql/keys/unused_parts.h"
 #include "sql/logical/join_sides.h"
 #include "sql/logical/scan_filters.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/logical/statement_state.h"
 #include "sql/savings.h"
 
@@ -241,6 +242,7 @@ void FilterTarget(const Link& link) {
   if (!link.replaces_join) filter = duckdb::make_uniq<duckdb::OptionalFilter>(std::move(filter));
   AddFilter(*link.target, link.column, std::move(filter));
   applied.Add();
+  NoteTaken("key_sets");
   Savings::Note(Saving::kKeySet);
 }
 
@@ -320,7 +322,7 @@ void ApplyKeySets(duckdb::ClientContext& connection, OperatorPtr& plan) {
   FindKeys(connection, *held, links);
   RaiseEstimates(*plan, links);
   // Lists go first, since a join that is dropped takes its scans with it.
-  const std::vector<LargeJoin> large_joins = FindLargeJoins(*plan);
+  const std::vector<LargeJoin> large_joins = FindLargeJoins(*plan, ShortCutsOf(connection));
   for (const Link& link : links) {
     if (link.keys && link.is_list && IsListWorthSending(link, large_joins)) FilterTarget(link);
   }

@@ -46,14 +46,15 @@ std::optional<KeyOrigin> OriginOfValues(LogicalOperator& op, const duckdb::Expre
   }
 }
 
-bool Qualifies(const std::optional<KeyOrigin>& origin) {
+bool Qualifies(const std::optional<KeyOrigin>& origin, const ShortCuts& short_cuts) {
   if (!origin) return false;
   const TableScanData& data = *AsTableScan(*origin->scan);
-  return !IsSmall(*data.table) && !data.visible && !data.table->definition().options.has_row_rule() &&
-         data.scan.summary_needs().empty();
+  return short_cuts.Wants("carried_filters", !IsSmall(*data.table)) && !data.visible &&
+         !data.table->definition().options.has_row_rule() && data.scan.summary_needs().empty();
 }
 
-void AddJoin(duckdb::LogicalComparisonJoin& join, size_t target_side, std::vector<LargeJoin>& joins) {
+void AddJoin(duckdb::LogicalComparisonJoin& join, size_t target_side, const ShortCuts& short_cuts,
+             std::vector<LargeJoin>& joins) {
   LargeJoin found{&join};
   for (const duckdb::JoinCondition& condition : join.conditions) {
     const duckdb::Expression& of_target = target_side == 0 ? *condition.left : *condition.right;
@@ -63,9 +64,9 @@ void AddJoin(duckdb::LogicalComparisonJoin& join, size_t target_side, std::vecto
       continue;
     // OriginOf stops at an aggregate, whose groups a filter below it would change.
     const std::optional<KeyOrigin> target = OriginOf(*join.children[target_side], of_target);
-    if (!Qualifies(target)) continue;
+    if (!Qualifies(target, short_cuts)) continue;
     const std::optional<KeyOrigin> source = OriginOfValues(*join.children[1 - target_side], of_source);
-    if (!Qualifies(source) ||
+    if (!Qualifies(source, short_cuts) ||
         !std::ranges::contains(FindKeySources(join.children[target_side], of_target), target->scan, &KeySource::scan))
       continue;
     if (found.keys.empty()) found = {&join, source->scan, target->scan};
@@ -75,19 +76,19 @@ void AddJoin(duckdb::LogicalComparisonJoin& join, size_t target_side, std::vecto
   if (!found.keys.empty()) joins.push_back(std::move(found));
 }
 
-void AddJoins(LogicalOperator& op, std::vector<LargeJoin>& joins) {
-  for (const OperatorPtr& child : op.children) AddJoins(*child, joins);
+void AddJoins(LogicalOperator& op, const ShortCuts& short_cuts, std::vector<LargeJoin>& joins) {
+  for (const OperatorPtr& child : op.children) AddJoins(*child, short_cuts, joins);
   if (op.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return;
   for (const size_t side : {0, 1}) {
-    if (MayFilter(op, side)) AddJoin(op.Cast<duckdb::LogicalComparisonJoin>(), side, joins);
+    if (MayFilter(op, side)) AddJoin(op.Cast<duckdb::LogicalComparisonJoin>(), side, short_cuts, joins);
   }
 }
 
 }  // namespace
 
-std::vector<LargeJoin> FindLargeJoins(LogicalOperator& plan) {
+std::vector<LargeJoin> FindLargeJoins(LogicalOperator& plan, const ShortCuts& short_cuts) {
   std::vector<LargeJoin> joins;
-  AddJoins(plan, joins);
+  AddJoins(plan, short_cuts, joins);
   return joins;
 }
 

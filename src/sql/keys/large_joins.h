@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/logical/plan_tree.h"
+#include "sql/short_cuts.h"
 
 namespace varve::sql {
 
@@ -21,7 +22,7 @@ struct LargeJoin {
 
 // For an optimised plan. The lower joins come first. It leaves out tables that policies bind, and scans that summaries
 // may serve, whose cells are no rows.
-std::vector<LargeJoin> FindLargeJoins(duckdb::LogicalOperator& plan);
+std::vector<LargeJoin> FindLargeJoins(duckdb::LogicalOperator& plan, const ShortCuts& short_cuts);
 
 // Returns the column of the scan's table that has the name and the type of `other`, or null.
 const catalog::pb::Column* NamesakeIn(duckdb::LogicalGet& scan, const catalog::pb::Column& other);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "sql/logical/join_sides.h"
+#include "sql/short_cuts.h"
 
 namespace varve::sql {
 namespace {
@@ -111,6 +112,7 @@ OperatorPtr TakeAsComparisonJoin(duckdb::ClientContext& connection, duckdb::Logi
   keyed->right_projection_map = join.right_projection_map;
   if (join.has_estimated_cardinality) keyed->SetEstimatedCardinality(join.estimated_cardinality);
   keyed->ResolveOperatorTypes();
+  NoteTaken("open_ends");
   return keyed;
 }
 

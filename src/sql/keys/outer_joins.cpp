@@ -4,6 +4,7 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/keys/unused_parts.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/savings.h"
 #include "sql/split/look_ups.h"
 #include "sql/split/small_sides.h"
@@ -42,7 +43,10 @@ void MakeInner(LogicalOperator& op, const Bindings& required) {
   if (join != nullptr && !join->predicate &&
       (join->join_type == JoinType::LEFT || join->join_type == JoinType::RIGHT)) {
     const Bindings padded = op.children[join->join_type == JoinType::LEFT ? 1 : 0]->GetColumnBindings();
-    if (std::ranges::find_first_of(required, padded) != required.end()) join->join_type = JoinType::INNER;
+    if (std::ranges::find_first_of(required, padded) != required.end()) {
+      join->join_type = JoinType::INNER;
+      NoteTaken("inner_joins");
+    }
   }
   for (size_t side = 0; side < op.children.size(); ++side) {
     Bindings below;
@@ -80,13 +84,15 @@ std::vector<UniqueKey> DropUnusedJoins(duckdb::ClientContext& connection, Operat
   ForEachOperator(*plan,
                   [&](LogicalOperator& op) { has_left_join |= AsJoin(op) && AsJoin(op)->join_type == JoinType::LEFT; });
   std::vector<UniqueKey> premises;
-  if (!has_left_join || SmallTables::Of(connection) == nullptr) return premises;
+  if (!has_left_join || SmallTables::Of(connection) == nullptr || !ShortCutsOf(connection).Allows("unused_joins"))
+    return premises;
   DropUnusedParts(plan, [&](LogicalComparisonJoin& join, const auto& uses) -> std::optional<size_t> {
     std::optional<UniqueKey> key =
         join.join_type == JoinType::LEFT && uses[1].empty() ? KeyOfRightSide(join) : std::nullopt;
     if (!key || !key->Holds(connection)) return std::nullopt;
     premises.push_back(*std::move(key));
     dropped.Add();
+    NoteTaken("unused_joins");
     return 0;
   });
   return premises;

@@ -6,6 +6,7 @@
 
 #include "base/crypto.h"
 #include "base/hash.h"
+#include "base/keyed_hash.h"
 #include "base/metrics.h"
 #include "embedded/column_type.h"
 #include "sql/content_names.h"
@@ -26,17 +27,15 @@ constexpr size_t kSetsThatFit = 4;
 constexpr size_t kFewestIndexedChunks = 16;
 constexpr size_t kBytesPerEntry = 512;
 
-// Sums the rows' hashes. Their secret is the process's own, so that no writer can aim at a sum.
+// Sums the rows' hashes. They are keyed, so that no writer can aim at a sum.
 class ContentHasher {
  public:
   void Add(duckdb::DataChunk& chunk) {
-    static const std::string kSecret = RandomBytes(XXH3_SECRET_SIZE_MIN);
     for (size_t row = 0; row < chunk.size(); ++row) {
       bytes_.clear();
       bool has_null = false;
       for (duckdb::Vector& column : chunk.data) has_null |= !Append(column, row);
-      const auto hash =
-          std::bit_cast<RowHash>(XXH3_128bits_withSecret(bytes_.data(), bytes_.size(), kSecret.data(), kSecret.size()));
+      const auto hash = std::bit_cast<RowHash>(KeyedHash(bytes_));
       sum_ += hash;
       if (!has_null) without_nulls_.push_back(static_cast<uint64_t>(hash));
     }

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <ranges>
 
+#include "base/fallback.h"
 #include "catalog/files/masked_file.h"
 #include "sql/content_names.h"
 #include "sql/partners/comparison.h"
@@ -137,7 +138,9 @@ class Growth {
         if (!live.file.has_mask()) proof_.files[side].insert(live.file.id());
       }
     }
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): that past is closed or gone, so probes prove the files.
+  } catch (const Error& error) {
+    // That past is closed or gone, so probes prove the files.
+    NoteFallback("following a proof through compactions", error, Expected::kFaultsAndRefusals);
   }
 
   // While one side has no files, the other's need no comparing.
@@ -156,7 +159,8 @@ class Growth {
 
 // Without a proof, the query sieves the larger side. That is charged to the files that it lacks, and this returns those
 // that are now worth comparing.
-std::array<DataFiles, 2> FindDueFiles(const KnownJoin& join, const JoinedSides& sides, const Growth& growth) {
+std::array<DataFiles, 2> FindDueFiles(const KnownJoin& join, const JoinedSides& sides, const Growth& growth,
+                                      Proving proving) {
   std::array<uint64_t, 2> rows{};
   for (const size_t side : {0, 1}) {
     for (const LiveFile& live : sides[side].files) rows[side] += live.file.row_count();
@@ -169,6 +173,7 @@ std::array<DataFiles, 2> FindDueFiles(const KnownJoin& join, const JoinedSides& 
     const memory::WorkingFor shared(memory::kNobody);
     absl::erase_if(join.sieved[side], [&](const auto& file) { return !live->contains(file.first); });
     for (const DataFile& file : due[side]) join.sieved[side][file.id()] += share;
+    if (proving == Proving::kAtOnce) continue;
     std::erase_if(due[side],
                   [&](const DataFile& file) { return join.sieved[side][file.id()] < kSievedRowsPerComparedRow; });
   }
@@ -262,7 +267,7 @@ std::optional<Proof> ProofToGrow(const Proof& known, const JoinedSides& sides, c
 }
 
 std::shared_ptr<const Proof> ProofFor(Probes& probes, catalog::Snapshot& snapshot, const JoinedSides& sides,
-                                      const std::vector<ColumnPair>& pairs) {
+                                      const std::vector<ColumnPair>& pairs, Proving proving) {
   const std::string subject = "join" + NameOf(sides[0]) + NameOf(sides[1]);
   std::shared_ptr<const KnownJoin> join = probes.Find<KnownJoin>(subject);
   if (!join) {
@@ -275,7 +280,7 @@ std::shared_ptr<const Proof> ProofFor(Probes& probes, catalog::Snapshot& snapsho
   std::optional<Proof> proof = turn ? ProofToGrow(*join->proof.load(), sides, pairs) : std::nullopt;
   if (!proof) return join->proof;
   Growth growth(probes, snapshot, sides, *std::move(proof));
-  std::array<DataFiles, 2> due = FindDueFiles(*join, sides, growth);
+  std::array<DataFiles, 2> due = FindDueFiles(*join, sides, growth, proving);
   const bool are_small =
       Unwatched(sides[0].table)->row_count() + Unwatched(sides[1].table)->row_count() <= kMostRowsOfQuery;
   for (const size_t side : {0, 1}) {
@@ -294,7 +299,7 @@ bool AgreesByDistance(const duckdb::LogicalType& type) {
 }
 
 std::vector<std::optional<Agreement>> ProveAgreements(Probes& probes, catalog::Snapshot& snapshot, JoinedSides sides,
-                                                      std::vector<ColumnPair> pairs) {
+                                                      std::vector<ColumnPair> pairs, Proving proving) {
   std::vector<std::optional<Agreement>> agreements(pairs.size());
   if (!sides[0].table->last_change() || !sides[1].table->last_change()) return agreements;
   // Both directions of a join share one proof.
@@ -303,7 +308,7 @@ std::vector<std::optional<Agreement>> ProveAgreements(Probes& probes, catalog::S
     std::ranges::reverse(sides);
     std::ranges::for_each(pairs, std::ranges::reverse);
   }
-  const std::shared_ptr<const Proof> proof = ProofFor(probes, snapshot, sides, pairs);
+  const std::shared_ptr<const Proof> proof = ProofFor(probes, snapshot, sides, pairs, proving);
   if (!proof->Covers(sides)) return agreements;
   for (auto [pair, agreement] : std::views::zip(pairs, agreements)) {
     const Finding* finding = proof->FindingOf(pair);

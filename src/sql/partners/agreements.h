@@ -39,8 +39,11 @@ struct Agreement {
 
 bool AgreesByDistance(const duckdb::LogicalType& type);
 
+enum class Proving : uint8_t { kOnceItPays, kAtOnce };
+
 // Returns what is proven of each pair for those files. It may first run short probes, and leave long ones to an errand.
 std::vector<std::optional<Agreement>> ProveAgreements(Probes& probes, catalog::Snapshot& snapshot,
-                                                      std::array<JoinedFiles, 2> sides, std::vector<ColumnPair> pairs);
+                                                      std::array<JoinedFiles, 2> sides, std::vector<ColumnPair> pairs,
+                                                      Proving proving);
 
 }  // namespace varve::sql

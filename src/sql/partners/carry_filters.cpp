@@ -16,6 +16,7 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/keys/large_joins.h"
 #include "sql/logical/scan_filters.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/logical/statement_state.h"
 #include "sql/partners/agreements.h"
 #include "sql/prune/pruning.h"
@@ -269,12 +270,13 @@ bool CarryOver(duckdb::ClientContext& connection, Probes& probes, catalog::Snaps
   const auto agreements = ProveAgreements(
       probes, snapshot,
       {FilesOf(*join.source, join.keys | std::views::keys), FilesOf(*join.target, join.keys | std::views::values)},
-      pairs);
+      pairs, ShortCutsOf(connection).Forces("carried_filters") ? Proving::kAtOnce : Proving::kOnceItPays);
   bool picks_same_values = false;
   for (const auto& [position, pair, agreement] : std::views::zip(positions, pairs, agreements)) {
     if (!agreement || !DropsAll(connection, *join.source, position, agreement->strays)) continue;
     picks_same_values |= Carrier(join).Carry(position, pair[1], *agreement);
     carried.Add();
+    NoteTaken("carried_filters");
     Savings::Note(Saving::kCarriedFilter);
   }
   return picks_same_values;
@@ -285,7 +287,7 @@ bool CarryOver(duckdb::ClientContext& connection, Probes& probes, catalog::Snaps
 std::vector<const duckdb::LogicalOperator*> CarryFiltersToPartners(duckdb::ClientContext& connection, Probes& probes,
                                                                    duckdb::LogicalOperator& plan) {
   std::vector<const duckdb::LogicalOperator*> narrowed;
-  const std::vector<LargeJoin> joins = FindLargeJoins(plan);
+  const std::vector<LargeJoin> joins = FindLargeJoins(plan, ShortCutsOf(connection));
   if (joins.empty() || !HoldsSmallTables(connection)) return narrowed;
   const auto snapshot = catalog::Unrecorded(StatementState::Find(connection)->context.snapshot);
   for (const LargeJoin& join : joins) {

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/fallback.h"
 #include "base/metrics.h"
 #include "base/text.h"
 #include "catalog/files/masked_file.h"
@@ -17,6 +18,7 @@
 #include "sql/kernels/choice.h"
 #include "sql/keys/passing_keys.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/logical/statement_state.h"
 #include "sql/split/look_ups.h"
 #include "sql/split/small_sides.h"
@@ -78,6 +80,7 @@ class Numberer {
       : binder_(binder),
         probes_(probes),
         context_(StatementState::Find(binder.context)->context),
+        is_forced_(ShortCutsOf(binder.context).Forces("numbered_values")),
         snapshot_(catalog::Unrecorded(context_.snapshot)) {}
 
   // `op` is the place of an aggregate in `plan`. Returns whether it has changed it.
@@ -133,9 +136,11 @@ class Numberer {
   // Gives the aggregate's input a column with the value's position, if that is worth it.
   std::optional<ColumnBinding> PositionOf(duckdb::LogicalAggregate& aggregate, const duckdb::Expression& value) {
     LogicalOperator& input = *aggregate.children[0];
-    if (!SuitsKeyList(value.return_type) || EstimateRows(input) < kLeastCountedRows) return std::nullopt;
+    if (!SuitsKeyList(value.return_type) || (EstimateRows(input) < kLeastCountedRows && !is_forced_))
+      return std::nullopt;
     const std::optional<KeyOrigin> origin = OriginOf(input, value);
-    if (!origin || IsSmall(*origin->table()) || origin->table()->row_count() < RowsOfLargestTable(input))
+    if (!origin || (IsSmall(*origin->table()) && !is_forced_) ||
+        origin->table()->row_count() < RowsOfLargestTable(input))
       return std::nullopt;
     const Column& counted = AsTableScan(*origin->scan)->scan.columns(static_cast<int>(origin->column));
     // A summary may have counted the values already.
@@ -144,19 +149,22 @@ class Numberer {
     if (!numbering) return std::nullopt;
     static metrics::Counter numbered("counts_numbered_total", "Distinct counts that went by the rows of another table");
     numbered.Add();
+    NoteTaken("numbered_values");
     return LookUp(aggregate.children[0], *origin, *numbering);
   }
 
   std::shared_ptr<const catalog::Table> TableNamed(const catalog::TableName& name) const try {
     return snapshot_->FindTable(name, snapshot_->version());
-  } catch (const Error&) {
-    return nullptr;  // The query does not name it, so neither grants nor retention may fail the query.
+  } catch (const Error& error) {
+    // The query does not name it, so neither grants nor retention may fail the query.
+    NoteFallback("finding a table that numbers values", error, Expected::kFaultsAndRefusals);
+    return nullptr;
   }
 
   // Returns the name of the table beside `facts` that seems to list the column's values, or an empty one.
   catalog::TableName FindList(const catalog::Table& facts, const Column& counted) const try {
     const uint64_t values = facts.Summarize(counted.id()).distinct_count();
-    if (values < kLeastValues || values * kLeastFactsPerValue > facts.row_count()) return {};
+    if ((values < kLeastValues && !is_forced_) || values * kLeastFactsPerValue > facts.row_count()) return {};
     for (const catalog::TableDefinition& other : snapshot_->ListTables(snapshot_->version())) {
       const Column* key = other.name.schema == facts.definition().name.schema ? KeyIn(other, counted) : nullptr;
       const auto table = key != nullptr ? TableNamed(other.name) : nullptr;
@@ -165,13 +173,14 @@ class Numberer {
         return other.name;
     }
     return {};
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    NoteFallback("searching for a table that numbers values", error, Expected::kFaultsAndRefusals);
     return {};
   }
 
   std::optional<Numbering> NumberingOf(const catalog::Table& facts, const Column& counted) {
-    const std::string subject =
-        fmt::format("list {} {} {}", facts.definition().id, counted.id(), Now().time_since_epoch() / kSearchPeriod);
+    const std::string subject = fmt::format("list {} {} {} {}", facts.definition().id, counted.id(), is_forced_,
+                                            Now().time_since_epoch() / kSearchPeriod);
     std::shared_ptr<const catalog::TableName> name = probes_.Find<catalog::TableName>(subject);
     if (!name) {
       const catalog::TableName found = FindList(facts, counted);
@@ -247,6 +256,7 @@ class Numberer {
   duckdb::Binder& binder_;
   Probes& probes_;
   const StatementContext& context_;
+  const bool is_forced_;
   // No answer depends on the file, so no kept result need rest on it.
   const std::shared_ptr<catalog::Snapshot> snapshot_;
 };

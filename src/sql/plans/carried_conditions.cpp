@@ -61,8 +61,9 @@ std::optional<Origin> OriginOf(OperatorPtr& op, const Expression& column) {
 }
 
 // Returns whether any was new.
-bool Carry(const Origin& from, Origin to) {
-  if (to.table_rows() < std::min(from.table_rows(), kRowsWorthFiltering)) return false;
+bool Carry(const Origin& from, Origin to, const ShortCuts& short_cuts) {
+  if (!short_cuts.Wants("carried_conditions", to.table_rows() >= std::min(from.table_rows(), kRowsWorthFiltering)))
+    return false;
   const size_t before = to.conditions.size();
   for (const Expression* condition : from.conditions) {
     if (std::ranges::contains(to.conditions, AsOpenUse(*condition), [](auto* own) { return AsOpenUse(*own); }))
@@ -76,6 +77,7 @@ bool Carry(const Origin& from, Origin to) {
     ExpressionPtr& copy = to.filter->expressions.emplace_back(condition->Copy());
     ReplaceColumns(copy, [&](duckdb::ColumnBinding) { return to.column->Copy(); });
     to.conditions.push_back(copy.get());
+    NoteTaken("carried_conditions");
   }
   return to.conditions.size() > before;
 }
@@ -85,13 +87,14 @@ bool DropsUnmatchedRowsOf(JoinType type, size_t child) {
   return type == INNER || type == SEMI || type == RIGHT_SEMI || type == (child == 0 ? RIGHT : LEFT);
 }
 
-bool CarryOver(duckdb::LogicalComparisonJoin& join) {
+bool CarryOver(duckdb::LogicalComparisonJoin& join, const ShortCuts& short_cuts) {
   bool any = false;
   for (const duckdb::JoinCondition& keys : join.conditions) {
     if (keys.comparison != duckdb::ExpressionType::COMPARE_EQUAL) continue;
     for (const size_t to : {0, 1}) {
       const std::array sides{OriginOf(join.children[0], *keys.left), OriginOf(join.children[1], *keys.right)};
-      if (sides[0] && sides[1] && DropsUnmatchedRowsOf(join.join_type, to)) any |= Carry(*sides[1 - to], *sides[to]);
+      if (sides[0] && sides[1] && DropsUnmatchedRowsOf(join.join_type, to))
+        any |= Carry(*sides[1 - to], *sides[to], short_cuts);
     }
   }
   return any;
@@ -99,11 +102,11 @@ bool CarryOver(duckdb::LogicalComparisonJoin& join) {
 
 }  // namespace
 
-void CarryOverJoins(duckdb::LogicalOperator& plan) {
+void CarryOverJoins(duckdb::LogicalOperator& plan, const ShortCuts& short_cuts) {
   for (bool any = true; std::exchange(any, false);) {
     ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
       if (op.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN)
-        any |= CarryOver(op.Cast<duckdb::LogicalComparisonJoin>());
+        any |= CarryOver(op.Cast<duckdb::LogicalComparisonJoin>(), short_cuts);
     });
   }
 }

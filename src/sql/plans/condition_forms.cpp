@@ -15,6 +15,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/fallback.h"
 #include "sql/bind/dialect_scope.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/syntax.h"
@@ -217,6 +218,8 @@ ConditionForm ConditionForms::Find(Workspace& workspace, const ReuseKey& setting
         Simplify(workspace.connection(), SetClock(workspace, *known->form), IsEquality(condition, use)).release());
   } catch (const std::exception&) {
     workspace.ThrowIfCanceled();
+    // PlanCache::Plan finds out whether any other error is a bug that planning the text as it is would hide.
+    if (!IsRefusal(embedded::CurrentDuckDbError())) throw;
     return nullptr;  // Binding the whole query gives the error its place in the text.
   }
 }

@@ -11,6 +11,7 @@
 #include "base/memory/nursery.h"
 #include "base/metrics.h"
 #include "embedded/instance.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/parse/trees.h"
 #include "sql/plans/carried_conditions.h"
 #include "sql/plans/filling.h"
@@ -102,6 +103,7 @@ class PlanCache::Planner {
       std::optional<BoundQuery> query = Use(*known);
       if (query) {
         reused.Add();
+        NoteTaken("kept_plans");
         Savings::Note(Saving::kKeptPlan);
       }
       if (query || !known->plan || before != closed_) return query;
@@ -153,7 +155,7 @@ class PlanCache::Planner {
 
     const bool is_open = !opener.uses().empty();
     if (is_open && NeedsConstantsToOrderJoins(*query.plan)) return {.misfits = ConditionSet().set()};
-    if (is_open) CarryOverJoins(*query.plan);
+    if (is_open) CarryOverJoins(*query.plan, ShortCutsOf(workspace_.connection()));
     Entry entry;
     is_typical_ &= snapshot->reads().has_value();
     if (is_typical_ && settings_.CoversAllInputs()) {
@@ -183,7 +185,8 @@ PlanCache::~PlanCache() = default;
 BoundQuery PlanCache::Plan(Workspace& workspace, const Request& request) {
   const StatementContext& context = workspace.state().context;
   std::optional<Error> failure;
-  if (request.query->shape && context.exchange && !context.change && IsOptimizerOn(context.settings)) {
+  if (request.query->shape && context.exchange && !context.change && IsOptimizerOn(context.settings) &&
+      ShortCuts::Of(context.settings).Allows("kept_plans")) {
     try {
       if (std::optional<BoundQuery> query = Planner(*this, workspace, request).Plan()) return *std::move(query);
     } catch (const std::exception&) {

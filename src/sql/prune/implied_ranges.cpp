@@ -10,6 +10,7 @@
 #include "embedded/order_key.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/prune/inversion.h"
+#include "sql/short_cuts.h"
 #include "sql/table_scan.h"
 #include "sql/watched_table.h"
 
@@ -84,6 +85,7 @@ void PushRange(duckdb::LogicalGet& scan, duckdb::idx_t position) {
     scan.table_filters.PushFilter(duckdb::ColumnIndex(position),
                                   duckdb::make_uniq<duckdb::ConstantFilter>(comparison, *value));
     pushed.Add();
+    NoteTaken("implied_ranges");
   };
   if (passing.low > all.low) push(duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO, passing.low);
   if (passing.high < all.high) push(duckdb::ExpressionType::COMPARE_LESSTHANOREQUALTO, passing.high);

@@ -124,11 +124,13 @@ std::shared_ptr<const catalog::Table> WithStatistics(const TableScanData& data) 
 }
 
 // Gives the group of the table's leading key to which the scan's conditions keep it, or 0.
-placement::Key GroupOfConditions(duckdb::LogicalGet& scan) {
+placement::Key GroupOfConditions(duckdb::LogicalGet& scan, const ShortCuts& short_cuts) {
   const TableScanData& data = *AsTableScan(scan);
   const catalog::TableDefinition& table = data.table->definition();
   const uint64_t rows = Unwatched(data.table)->row_count();
-  if (!table.options.has_period() || table.options.cluster_by().empty() || rows < kFewestRowsForGroups) return 0;
+  if (!table.options.has_period() || table.options.cluster_by().empty() ||
+      !short_cuts.Wants("placement_groups", rows >= kFewestRowsForGroups))
+    return 0;
   const catalog::ColumnId key = table.options.cluster_by(0);
   const Hull hull = HullOf(data.conditions.value(), key);
   const auto column = std::ranges::find(data.scan.columns(), key, &catalog::pb::Column::id);
@@ -152,19 +154,21 @@ bool IsMostlySorted(const TableScanData& data) {
 
 }  // namespace
 
-void FindPlacementGroups(duckdb::LogicalOperator& plan) {
-  ForEachOperator(plan, [](duckdb::LogicalOperator& op) {
+void FindPlacementGroups(duckdb::LogicalOperator& plan, const ShortCuts& short_cuts) {
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
     if (!data || !data->table || !data->conditions) return;
-    const placement::Key group = GroupOfConditions(op.Cast<duckdb::LogicalGet>());
-    if (group != 0 && IsMostlySorted(*data)) data->placement_group = group;
+    const placement::Key group = GroupOfConditions(op.Cast<duckdb::LogicalGet>(), short_cuts);
+    if (group == 0 || !IsMostlySorted(*data)) return;
+    data->placement_group = group;
+    NoteTaken("placement_groups");
   });
 }
 
 // Cells are sorted by their table's key first, so a store's cells go to the worker that has its rows.
 placement::Key GroupOfSummaryScan(duckdb::LogicalGet& scan, uint64_t summary) {
   const TableScanData& data = *AsTableScan(scan);
-  const placement::Key group = GroupOfConditions(scan);
+  const placement::Key group = GroupOfConditions(scan, {});
   if (RowsInFiles(data) <= kMostRowsOfWholeSummary) return group != 0 ? group : placement::GroupOf(summary, {}, 1);
   // So many rows may be those of a backfill that the summary does not stand for yet.
   return group != 0 && IsMostlySorted(data) ? group : 0;

@@ -7,6 +7,7 @@
 #include <array>
 #include <ranges>
 
+#include "base/keyed_hash.h"
 #include "embedded/instance.h"
 #include "sql/logical/statement_state.h"
 #include "sql/reuse/roll_up.h"
@@ -40,7 +41,7 @@ struct Tier {
 };
 
 FileDigest DigestOf(std::string_view key) {
-  const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
+  const XXH128_hash_t hash = KeyedHash(key);
   return {hash.low64, hash.high64};
 }
 

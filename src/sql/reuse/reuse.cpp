@@ -6,6 +6,7 @@
 #include "sql/keys/contents.h"
 #include "sql/run/query_cursor.h"
 #include "sql/savings.h"
+#include "sql/short_cuts.h"
 #include "sql/split/stage.h"
 #include "sql/wire/batch.h"
 
@@ -40,6 +41,7 @@ std::unique_ptr<Cursor> Replay(std::unique_ptr<Workspace> workspace, std::shared
   static metrics::Counter reused("results_reused_total", "Queries that were given another execution's result");
   reused.Add();
   Savings::Note(Saving::kKeptResult);
+  NoteTaken("kept_results");
   StatementState& state = workspace->state();
   state.tables_read.insert_range(result->reads.TablesAt(state.context.snapshot->version()));
   if (state.context.count_reused) state.context.count_reused(result->scanned);
@@ -109,7 +111,8 @@ Reuse::Reuse(size_t capacity_bytes)
 
 bool Reuse::IsAllowed(const StatementContext& context) {
   const auto setting = context.settings.find(kReuseSetting);
-  return setting != context.settings.end() && setting->second == "on" && context.exchange && !context.change;
+  return setting != context.settings.end() && setting->second == "on" && context.exchange && !context.change &&
+         ShortCuts::Of(context.settings).Allows("kept_results");
 }
 
 Reuse::Watchers Reuse::Watch(Workspace& workspace) {

@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "sql/short_cuts.h"
+
 namespace varve::sql {
 namespace {
 
@@ -93,6 +95,7 @@ void InlineConstantSubqueries(LogicalOperator& plan) {
       for (ExpressionPtr& condition : filter.expressions)
         Substitute(condition, subquery.GetColumnBindings()[0], *value);
       *place = OperatorPtr(std::move((*place)->children[0]));
+      NoteTaken("constant_subqueries");
     }
   });
 }

@@ -18,12 +18,13 @@
 #include "sql/keys/scattered_keys.h"
 #include "sql/logical/conclusions.h"
 #include "sql/logical/fallible_calls.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/partners/carry_filters.h"
 #include "sql/partners/numbered_values.h"
+#include "sql/prune/catalog_answers.h"
 #include "sql/prune/implied_ranges.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
-#include "sql/prune/shortcuts.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/run/constant_subqueries.h"
 #include "sql/run/lateral_unnest.h"
@@ -93,21 +94,24 @@ bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
 void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   query.is_optimized = true;
   if (!IsOptimizerOn(workspace.state().context.settings)) return;
-  UnnestInPlace(query.plan);
-  InlineConstantSubqueries(*query.plan);
+  const ShortCuts short_cuts = ShortCutsOf(workspace.connection());
+  if (short_cuts.Allows("unnest_in_place")) UnnestInPlace(query.plan);
+  if (short_cuts.Allows("constant_subqueries")) InlineConstantSubqueries(*query.plan);
   for (UniqueKey& key : DropUnusedJoins(workspace.connection(), query.plan)) {
     query.premises.emplace_back([key = std::move(key)](Workspace& later) { return key.Holds(later.connection()); });
   }
-  FilterBeforeLargeJoins(query.plan);
-  dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
+  FilterBeforeLargeJoins(query.plan, short_cuts);
+  if (short_cuts.Allows("local_midnights")) dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
   RewriteForScans(*query.binder, query.plan);
-  query.premises.emplace_back([seen = PrepareForSummaries(*query.binder, query.plan)](Workspace& later) {
-    return seen.Confirm(later.connection());
-  });
+  if (short_cuts.Allows("derived_files")) {
+    query.premises.emplace_back([seen = PrepareForSummaries(*query.binder, query.plan)](Workspace& later) {
+      return seen.Confirm(later.connection());
+    });
+  }
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
   KeepOnlyKeyStatistics(*query.plan);
-  CompareWithOpenEnds(workspace.connection(), query.plan);
-  MakeJoinsInner(*query.plan);
+  if (short_cuts.Allows("open_ends")) CompareWithOpenEnds(workspace.connection(), query.plan);
+  if (short_cuts.Allows("inner_joins")) MakeJoinsInner(*query.plan);
 }
 
 struct Execution::Attempt {
@@ -154,22 +158,25 @@ void Execution::ChooseFiles() {
   ApplyRowRules(workspace_.connection(), query_.plan);
   const memory::ShortLived parts_of_plan;
   if (query_.before_pruning) query_.before_pruning(query_);
-  if (options_.pruning) LeaveOutSharedRows(workspace_.connection(), *query_.plan);
-  ApplyKeySets(workspace_.connection(), query_.plan);
+  const ShortCuts short_cuts = ShortCutsOf(workspace_.connection());
+  if (options_.pruning && short_cuts.Allows("shared_rows")) LeaveOutSharedRows(workspace_.connection(), *query_.plan);
+  if (short_cuts.Allows("key_sets")) ApplyKeySets(workspace_.connection(), query_.plan);
   Probes probes_of_joins = ProbesFor(workspace_, kPatienceForProbes);
   options_.narrowed_joins = CarryFiltersToPartners(workspace_.connection(), probes_of_joins, *query_.plan);
-  NameContents(workspace_.connection(), *query_.plan);
+  if (short_cuts.Allows("content_names")) NameContents(workspace_.connection(), *query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(workspace_.connection(), *query_.plan, options_.pruning,
              change ? std::optional(change->table->definition().id) : std::nullopt);
-  if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);
+  if (options_.pruning && short_cuts.Allows("catalog_answers")) AnswerFromCatalog(*query_.binder, query_.plan);
   ListFiles(*query_.plan, options_.listed_files);
   Probes probes = ProbesFor(workspace_, kPatienceForProbes);
-  reads_derived_files_ = UseDerivedFiles(workspace_.connection(), probes, *query_.plan);
-  FindPlacementGroups(*query_.plan);
+  reads_derived_files_ =
+      short_cuts.Allows("derived_files") && UseDerivedFiles(workspace_.connection(), probes, *query_.plan);
+  if (reads_derived_files_) NoteTaken("derived_files");
+  FindPlacementGroups(*query_.plan, short_cuts);
   WidenScatteredKeySets(*query_.plan);
-  PushImpliedRanges(*query_.plan);
-  if (numbering_ != Numbering::kGivenUp)
+  if (short_cuts.Allows("implied_ranges")) PushImpliedRanges(*query_.plan);
+  if (numbering_ != Numbering::kGivenUp && short_cuts.Allows("numbered_values"))
     numbering_ = NumberCountedValues(*query_.binder, probes, query_.plan) ? Numbering::kUsed : Numbering::kUnused;
 }
 
@@ -194,7 +201,7 @@ void Execution::StartAttempt() {
     attempt_->result.emplace(workspace_.connection(), std::move(stage));
     return;
   }
-  if (!MayBeShortRun(*query_.plan))
+  if (!MayBeShortRun(*query_.plan) || !ShortCutsOf(workspace_.connection()).Allows("short_runs"))
     attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
 }
 

@@ -9,6 +9,7 @@
 
 #include "sql/dialect/numbers/names.h"
 #include "sql/logical/column_replacement.h"
+#include "sql/logical/statement_short_cuts.h"
 
 namespace varve::sql {
 namespace {
@@ -77,7 +78,7 @@ bool IgnoresRowsWithout(const Expression& aggregate, const Bindings& columns) {
 
 class Rewriter {
  public:
-  explicit Rewriter(duckdb::Binder& binder) : binder_(binder) {}
+  explicit Rewriter(duckdb::Binder& binder) : binder_(binder), short_cuts_(ShortCutsOf(binder.context)) {}
 
   void Visit(OperatorPtr& op) {
     for (OperatorPtr& child : op->children) {
@@ -121,7 +122,8 @@ class Rewriter {
       const std::optional<Work> part = WorkOf(*child);
       if (!part) return std::nullopt;
       const auto [smaller, larger] = std::minmax(all.largest_table, part->largest_table);
-      if (is_join && smaller * kRowsPerDimensionRow > larger) return std::nullopt;
+      if (is_join && smaller * kRowsPerDimensionRow > larger && !short_cuts_.Forces("inlined_with"))
+        return std::nullopt;
       all.Add(*part);
     }
     return all;
@@ -129,6 +131,7 @@ class Rewriter {
 
   // Otherwise all its rows and columns would be shuffled, once, for readers that each want a few.
   void InlineIfCheap(duckdb::LogicalMaterializedCTE& table) {
+    if (!short_cuts_.Allows("inlined_with")) return;
     const std::optional<Work> work = WorkOf(*table.children[0]);
     if (!work || work->scans == 0 || table.materialize != duckdb::CTEMaterialize::CTE_MATERIALIZE_DEFAULT) return;
     size_t readers = 0;
@@ -139,6 +142,7 @@ class Rewriter {
     if (readers > 1 && !Afford(readers * work->scans)) return;
     table.materialize = duckdb::CTEMaterialize::CTE_MATERIALIZE_NEVER;
     inlined_[table.table_index] = *work;
+    NoteTaken("inlined_with");
   }
 
   // `dimension LEFT JOIN facts` would shuffle the facts to learn which rows have no partner. Aggregates that pass over
@@ -153,7 +157,9 @@ class Rewriter {
       return;
     const std::optional<Work> kept = WorkOf(*join.children[0]);
     const std::optional<Work> facts = WorkOf(*join.children[1]);
-    if (!kept || !facts || kept->largest_table * kRowsPerDimensionRow >= facts->largest_table) return;
+    if (!kept || !facts ||
+        !short_cuts_.Wants("padded_outer_joins", kept->largest_table * kRowsPerDimensionRow < facts->largest_table))
+      return;
     const Bindings optional = join.children[1]->GetColumnBindings();
     const auto reads_facts = [&](const ExpressionPtr& expression) { return ReadsAny(*expression, optional); };
     const auto ignores_padding = [&](const ExpressionPtr& call) { return IgnoresRowsWithout(*call, optional); };
@@ -164,6 +170,7 @@ class Rewriter {
       return;
     }
 
+    NoteTaken("padded_outer_joins");
     OperatorPtr padded = duckdb::LogicalOperatorDeepCopy(binder_, nullptr).DeepCopy(join.children[0]);
     const Bindings before = join.GetColumnBindings();
     Expressions padded_columns = ColumnsOf(*padded);
@@ -186,6 +193,7 @@ class Rewriter {
   }
 
   duckdb::Binder& binder_;
+  const ShortCuts short_cuts_;
   std::map<duckdb::idx_t, Work> inlined_;
   size_t scans_ = 0;  // Of the copies so far.
 };

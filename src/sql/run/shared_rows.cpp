@@ -15,6 +15,7 @@
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
 #include "sql/prune/pruning.h"
+#include "sql/short_cuts.h"
 
 namespace varve::sql {
 namespace {
@@ -126,6 +127,7 @@ void LeaveOutSharedRows(duckdb::ClientContext& connection, LogicalOperator& plan
     const Files of_left = MatchingFiles(connection, *op.children[0], *left->scan);
     const Files of_right = MatchingFiles(connection, *op.children[1], *right->scan);
     if (!ShareData(of_left, of_right)) return;
+    NoteTaken("shared_rows");
     ReadJust(connection, *left->scan, Without(of_left, of_right));
     if (op.Cast<duckdb::LogicalSetOperation>().setop_all)
       ReadJust(connection, *right->scan, Without(of_right, of_left));

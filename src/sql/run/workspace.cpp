@@ -8,6 +8,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fallback.h"
 #include "catalog/names.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/zoned_call.h"
@@ -149,7 +150,9 @@ Workspace::~Workspace() {
     connection().config.set_variables.clear();
     database_->Return(std::move(connection_));
   } catch (...) {
-    spdlog::warn("closing a SQL connection that could not be cleared: {}", embedded::CurrentDuckDbError().what());
+    const Error error = embedded::CurrentDuckDbError();
+    spdlog::warn("closing a SQL connection that could not be cleared: {}", error.what());
+    NoteFallback("clearing a SQL connection", error, Expected::kFaults);
   }
 }
 

@@ -41,16 +41,17 @@ bool Supplies(LogicalOperator& join, const Bindings& columns) {
 
 // It looks down the chain from `top` for the lowest large left join that `top` may pass. An inner join stops it, since
 // the keys of `top` could raise an error on the rows that it drops.
-void Sink(OperatorPtr& top) {
+void Sink(OperatorPtr& top, const ShortCuts& short_cuts) {
   const Bindings keys = KeyColumnsOf(top->Cast<LogicalComparisonJoin>());
   const uint64_t least_rows = std::max(kMostSmallRows, kLeastRatio * RowsOfLargestTable(*top->children[1]));
   LogicalOperator* passed = nullptr;
   for (auto* join = AsMovableJoin(*top->children[0]);
        join != nullptr && join->join_type == JoinType::LEFT && !Supplies(*join, keys);
        join = AsMovableJoin(*join->children[0])) {
-    if (RowsOfLargestTable(*join->children[1]) > least_rows) passed = join;
+    if (short_cuts.Wants("early_look_ups", RowsOfLargestTable(*join->children[1]) > least_rows)) passed = join;
   }
   if (passed == nullptr) return;
+  NoteTaken("early_look_ups");
   OperatorPtr moved = std::move(top);
   top = std::move(moved->children[0]);
   moved->children[0] = std::move(passed->children[0]);
@@ -58,7 +59,7 @@ void Sink(OperatorPtr& top) {
 }
 
 // A filter above `op` reads the columns `tested`, or looks up by them what it reads.
-void Visit(OperatorPtr& op, Bindings tested) {
+void Visit(OperatorPtr& op, Bindings tested, const ShortCuts& short_cuts) {
   LogicalComparisonJoin* join = AsMovableJoin(*op);
   const bool filters = join != nullptr && Supplies(*join, tested);
   if (filters) {
@@ -74,12 +75,12 @@ void Visit(OperatorPtr& op, Bindings tested) {
     tested.clear();
   }
   // The lower joins move first, since the higher ones may look up by their columns.
-  for (OperatorPtr& child : op->children) Visit(child, tested);
-  if (filters) Sink(op);
+  for (OperatorPtr& child : op->children) Visit(child, tested, short_cuts);
+  if (filters) Sink(op, short_cuts);
 }
 
 }  // namespace
 
-void FilterBeforeLargeJoins(OperatorPtr& plan) { Visit(plan, {}); }
+void FilterBeforeLargeJoins(OperatorPtr& plan, const ShortCuts& short_cuts) { Visit(plan, {}, short_cuts); }
 
 }  // namespace varve::sql

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "sql/aggregates/aggregate_export.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/split/late_joins.h"
 
 namespace varve::sql {
@@ -42,7 +43,7 @@ std::optional<pb::Folding> ProjectForShuffle(duckdb::Binder& binder, duckdb::Log
     return !expression->IsVolatile() && (IgnoresRepeats(call) || CountsRows(call) || SumsIntegers(call));
   };
   const auto reads_columns = [](const ExpressionPtr& group) { return !ColumnsUsedBy(*group).empty(); };
-  if (!std::ranges::all_of(aggregate.expressions, allows_it) ||
+  if (!ShortCutsOf(binder.context).Allows("folded_rows") || !std::ranges::all_of(aggregate.expressions, allows_it) ||
       std::ranges::any_of(aggregate.groups, &duckdb::Expression::IsVolatile) ||
       std::ranges::none_of(aggregate.groups, reads_columns)) {
     DropUnreadColumns(binder, aggregate);
@@ -72,6 +73,7 @@ std::optional<pb::Folding> ProjectForShuffle(duckdb::Binder& binder, duckdb::Log
     projection.expressions.push_back(std::move(value));
   }
   projection.ResolveOperatorTypes();
+  NoteTaken("folded_rows");
   return folding;
 }
 

@@ -11,6 +11,7 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/column_replacement.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/row_rules/ruled_scans.h"
 
 namespace varve::sql {
@@ -155,7 +156,9 @@ OperatorPtr SemiJoinLike(duckdb::ClientContext& context, LogicalComparisonJoin& 
 
 LateJoins::LateJoins(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, double most_growth)
     : LateJoins(binder, aggregate) {
-  if (!MayWait()) return;
+  const ShortCuts short_cuts = ShortCutsOf(binder.context);
+  if (!short_cuts.Allows("late_joins") || !MayWait()) return;
+  if (short_cuts.Forces("late_joins")) most_growth = HUGE_VAL;
   InlineProjections(aggregate);
   LiftJoinsOutOfSides(binder.context, aggregate.children[0]);
 
@@ -194,7 +197,8 @@ LateJoins LateJoins::OnRanges(duckdb::Binder& binder, duckdb::LogicalAggregate& 
     if (std::ranges::none_of(keys, is_same)) keys.push_back(condition.left.get());
   }
   const double groups = EstimateGroups(binder.context, rows, keys);
-  if (groups * kFewestRowsPerRangeKey <= static_cast<double>(rows.estimated_cardinality))
+  const bool pays = groups * kFewestRowsPerRangeKey <= static_cast<double>(rows.estimated_cardinality);
+  if (ShortCutsOf(binder.context).Wants("groups_before_ranges", pays))
     late.joins_.push_back({.place = &child, .columns = columns});
   return late;
 }
@@ -270,6 +274,7 @@ void LateJoins::Postpone() {
       if (IsRoutingKey(own_groups_, join, condition)) routing_.push_back(aggregate_.groups.size());
       aggregate_.groups.push_back(condition.left->Copy());
     }
+    IsOnRanges(join) ? NoteTaken("groups_before_ranges") : NoteTaken("late_joins");
     OperatorPtr rows = std::move(join.children[0]);
     if (join.join_type == JoinType::INNER && !IsOnRanges(join))
       rows = SemiJoinLike(binder_.context, join, std::move(rows));

@@ -8,6 +8,7 @@
 #include "sql/estimates/key_sources.h"
 #include "sql/kernels/choice.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/prune/pruning.h"
 #include "sql/split/join_turns.h"
 
@@ -178,16 +179,19 @@ bool IsCheapAsItStands(duckdb::ClientContext& context, LogicalOperator& join, si
   const auto probes = static_cast<double>(other.estimated_cardinality);
   cost *= copies;
   // One thread filters the table while its worker's others wait, so few large workers lose as much as many small ones.
-  // With always_late, small tables reach the late filters too. It is off since those pay only for large ones; turn it
-  // on to test them (journal/analysts-on-many-workers.md).
-  const double early = room.always_late ? HUGE_VAL : cost_of_first * std::max(copies, kLeastWaitingThreads);
-  const bool may_be_late =
-      early > kLeastCostWorthSparing && join.Cast<duckdb::LogicalJoin>().join_type == duckdb::JoinType::INNER;
+  const ShortCuts short_cuts = ShortCutsOf(context);
+  const double early =
+      short_cuts.Forces("late_filters") ? HUGE_VAL : cost_of_first * std::max(copies, kLeastWaitingThreads);
+  const bool may_be_late = short_cuts.Wants("late_filters", early > kLeastCostWorthSparing) &&
+                           join.Cast<duckdb::LogicalJoin>().join_type == duckdb::JoinType::INNER;
   const double late = may_be_late ? probes * CostOfLateFilters(join, side) : INFINITY;
   if (late < early) cost += late - cost_of_first * copies;
   const double moved = std::min(static_cast<double>(own.estimated_cardinality) * copies, probes);
   if (bytes > static_cast<double>(room.bytes) || cost > kCostOfStage + kCostOfMoving * moved + scanned) return false;
-  if (late < early && first != nullptr) first->scan.set_is_filtered_late(true);
+  if (late < early && first != nullptr) {
+    first->scan.set_is_filtered_late(true);
+    NoteTaken("late_filters");
+  }
   return true;
 }
 
@@ -200,10 +204,10 @@ bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side
 bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side, const LookUpRoom& room) {
   if (IsCheapAsItStands(context, join, side, room)) return true;
   const JoinTurns turns = FindTurns(join, side);
-  if (turns.empty()) return false;
+  if (turns.empty() || !ShortCutsOf(context).Allows("turned_joins")) return false;
   Turn(join, turns);
   const bool is_cheap = IsCheapAsItStands(context, join, side, room);
-  if (!is_cheap) Turn(join, turns);
+  is_cheap ? NoteTaken("turned_joins") : Turn(join, turns);
   join.ResolveOperatorTypes();
   return is_cheap;
 }

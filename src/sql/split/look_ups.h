@@ -13,7 +13,6 @@ bool IsLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, siz
 struct LookUpRoom {
   uint64_t workers = 1;
   uint64_t bytes = 0;  // On each.
-  bool always_late = false;
 };
 
 // Whether they can, the tables are likely to fit, and filtering them on each worker costs less

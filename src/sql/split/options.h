@@ -36,9 +36,7 @@ struct SplitOptions {
   uint64_t filtered_rows = 200'000;
   // A scan of more files is listed only when its stage starts, since the stages before it may prune them.
   uint64_t listed_files = 100'000;
-  bool always_broadcast = false;      // Wherever it is possible, even if a shuffle would be cheaper.
-  bool always_filters_late = false;   // A looked-up table, which only pays for large ones. For tests.
-  bool always_lists_leaders = false;  // Under a top-N, which only pays for many groups. For tests.
+  bool always_broadcast = false;  // Wherever it is possible, even if a shuffle would be cheaper.
   bool pruning = true;
   // The sides of these joins already pick the same rows, so neither is worth filtering by the other's keys.
   std::vector<const duckdb::LogicalOperator*> narrowed_joins;

@@ -180,12 +180,20 @@ bool Collects(const LogicalAggregate& aggregate) {
   return std::ranges::any_of(aggregate.expressions, is_distinct) || HasQuantile(aggregate);
 }
 
+// These short cuts start from a shuffle of the groups or their rows, which a small aggregate would not get.
+bool ForcesShuffle(const ShortCuts& short_cuts) {
+  return short_cuts.Forces("late_joins") || short_cuts.Forces("folded_rows") || short_cuts.Forces("own_keys") ||
+         short_cuts.Forces("disjoint_distincts");
+}
+
 // Gives a first half its WholeScan, if its groups are the aggregate's own.
 void AllowWholeScan(PartialAggregate& partial, const LogicalAggregate& merge,
                     const std::optional<pb::WholeScan>& whole_scan) {
   if (partial.expressions.size() != merge.expressions.size()) return;
   partial.whole_scan = whole_scan;
-  if (!whole_scan || !whole_scan->has_own_keys()) return;
+  if (!whole_scan) return;
+  if (!whole_scan->has_own_keys()) return NoteTaken("whole_scans");
+  NoteTaken("own_keys");
   // Equal groups have become one there.
   const auto& key = merge.groups[whole_scan->own_keys().group()]->Cast<duckdb::BoundColumnRefExpression>();
   partial.whole_scan->mutable_own_keys()->set_group(key.binding.column_index);
@@ -214,9 +222,10 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const auto are_few = [&](double count) { return aggregate.groups.empty() ? IsFew(count) : AreFewGroups(count); };
   const double group_bytes = BytesOf(KeysOf(aggregate.groups)) + BytesOf(KeysOf(aggregate.expressions));
   const bool keeps = PaysToKeep(*child, groups * group_bytes + CollectedBytes(aggregate, groups));
-  if (!keeps && ListLeaders(op, groups)) return std::nullopt;
+  if (short_cuts_.Wants("leading_groups", !keeps) && ListLeaders(op, groups)) return std::nullopt;
   const bool few_groups = are_few(groups) && groups <= kMostGroupsForSets;
-  const std::optional<pb::WholeScan> whole_scan = keeps ? std::nullopt : ExpectWholeScan(aggregate, groups);
+  const std::optional<pb::WholeScan> whole_scan =
+      short_cuts_.Wants("whole_scans", !keeps) ? ExpectWholeScan(aggregate, groups) : std::nullopt;
   // If it comes in one batch, only a little of it is sent.
   const auto is_worth_the_risk = [&](double rows, double bytes) {
     return whole_scan && (few_groups || whole_scan->leaders() != 0) && are_few(rows / kRiskFactor) &&
@@ -224,13 +233,17 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   };
   // Sets and lists cannot spill, so they suit few groups, few rows, or groups that a shuffle divides.
   const bool has_few_values = whole_scan && !aggregate.groups.empty() && RowsOf(*child) <= kMostValuesInOneBatch;
-  Distincts distincts =
-      few_groups || has_few_values || CanShuffleSets(aggregate) ? Distincts::kAsSets : Distincts::kAsGroups;
+  const bool sends_sets =
+      short_cuts_.Allows("distinct_sets") && (few_groups || has_few_values || CanShuffleSets(aggregate));
+  Distincts distincts = sends_sets ? Distincts::kAsSets : Distincts::kAsGroups;
   double collected_bytes = distincts == Distincts::kAsSets ? CollectedBytes(aggregate, groups) : 0;
   std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, distincts);
   const bool all_are_exported = extra_groups && extra_groups->empty();
-  if (few_groups && collected_bytes > 0 && !SendsLittle(*child, collected_bytes) &&
-      !(all_are_exported && is_worth_the_risk(groups, collected_bytes)) && aggregate.grouping_sets.size() <= 1) {
+  const auto are_sets_large = [&] {
+    return short_cuts_.Forces("set_parts") ||
+           (!SendsLittle(*child, collected_bytes) && !(all_are_exported && is_worth_the_risk(groups, collected_bytes)));
+  };
+  if (few_groups && collected_bytes > 0 && are_sets_large() && aggregate.grouping_sets.size() <= 1) {
     if (SpreadSets(aggregate, groups, whole_scan)) return Gather(child, input);
     // Those of different arguments could only be gathered as rows, which is worse.
     if (ArgumentsOfDistincts(aggregate) && !HasQuantile(aggregate)) {
@@ -244,8 +257,8 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const double row_bytes = group_bytes + BytesOf(extra_groups.value_or(Keys()));
   const double sent_rows = std::min(partial_rows * CountSenders(*child), RowsOf(*child));
   const double sent_bytes = sent_rows * row_bytes + collected_bytes;
-  const bool is_little = (are_few(partial_rows) && SendsLittle(*child, sent_bytes)) ||
-                         (may_be_whole && is_worth_the_risk(partial_rows, sent_bytes));
+  const bool is_little = !ForcesShuffle(short_cuts_) && ((are_few(partial_rows) && SendsLittle(*child, sent_bytes)) ||
+                                                         (may_be_whole && is_worth_the_risk(partial_rows, sent_bytes)));
   if (!is_little && (!extra_groups || !extra_groups->empty()) && groups < kTooFewToSpread &&
       SpreadDistinctArguments(aggregate, *input)) {
     return Gather(child, input);
@@ -258,8 +271,10 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
                                 (partial_rows >= kMostGroupsForSets &&
                                  std::max(partial_rows * kFewestRowsPerGroup,
                                           collected_bytes > 0 ? sent_rows * kFewestRowsPerSet : 0) > RowsOf(*child));
-    const bool sends_rows = !extra_groups || (hardly_shrinks && !may_be_whole &&
-                                              keys.size() == aggregate.groups.size() && LieScattered(child, keys));
+    const bool sends_rows =
+        !extra_groups ||
+        (keys.size() == aggregate.groups.size() &&
+         (short_cuts_.Forces("folded_rows") || (hardly_shrinks && !may_be_whole && LieScattered(child, keys))));
     const auto by_unit = sends_rows || !extra_groups->empty() ? std::nullopt : ExpectWholeGroups(aggregate);
     return MergeOnWorkers(aggregate, *input, sends_rows ? std::nullopt : std::optional(distincts),
                           sent_rows + collected_bytes / kCollectedBytesPerRow, by_unit ? by_unit : whole_scan);
@@ -267,7 +282,8 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const bool could_shuffle = !keys.empty();
   const bool sets_apart = CanKeepSetsApart(aggregate);
   if (extra_groups) AllowWholeScan(AddPartialAggregate(binder_, aggregate, distincts), aggregate, whole_scan);
-  const bool spreads_sets = !IsFew(partial_rows) && extra_groups && extra_groups->empty() && sets_apart;
+  const bool spreads_sets = short_cuts_.Wants("spread_grouping_sets", !IsFew(partial_rows)) && extra_groups &&
+                            extra_groups->empty() && sets_apart;
   if (spreads_sets) return SpreadGroupingSets(op);
   return could_shuffle ? GatherGroups(child, input, sent_bytes) : Gather(child, input);
 }
@@ -316,11 +332,9 @@ bool Placer::PaysToKeep(LogicalOperator& rows, double bytes) const {
 std::optional<pb::WholeScan> Placer::ExpectWholeScan(LogicalAggregate& aggregate, double groups) {
   const bool gains = groups >= kTooFewToSpread || Collects(aggregate);
   const TableScanData* driving = DrivingScanOf(aggregate);
-  if (!gains || groups > kMostGroupsInOneBatch || !driving || RowsInFiles(*driving) > options_.whole_scan_rows ||
-      CountSenders(aggregate) > 1) {
-    return std::nullopt;
-  }
-  return DescribeWholeScan(context_, path_);
+  const bool pays = driving && gains && groups <= kMostGroupsInOneBatch &&
+                    RowsInFiles(*driving) <= options_.whole_scan_rows && CountSenders(aggregate) <= 1;
+  return driving && short_cuts_.Wants("whole_scans", pays) ? DescribeWholeScan(context_, path_) : std::nullopt;
 }
 
 std::optional<pb::WholeScan> Placer::ExpectWholeGroups(LogicalAggregate& aggregate) {
@@ -340,7 +354,8 @@ Distribution Placer::MergeOnWorkers(LogicalAggregate& aggregate, const Partition
   // A summary's cells are grouped by several columns and flags of each side, whose estimate hides the growth.
   const bool makes_cells = options_.most_groups != UINT64_MAX;
   LateJoins late(binder_, aggregate, !distincts ? HUGE_VAL : chooses || makes_cells ? 0 : kMostGrowthByLateJoins);
-  const bool has_routes = !late.empty() && late.EstimateRoutes() >= kTooFewToSpread;
+  const double fewest_routes = short_cuts_.Forces("late_joins") ? 2 : kTooFewToSpread;
+  const bool has_routes = !late.empty() && late.EstimateRoutes() >= fewest_routes;
   const double rows = distincts ? sent_rows * late.growth() : RowsOf(*child);
   // Many senders' groups are few enough for one thread once all workers have merged them by the joins' keys.
   const double merged_rows = RowsOf(aggregate) * late.growth();
@@ -394,6 +409,7 @@ double Placer::CollectedBytes(LogicalAggregate& aggregate, double groups) {
 // Cuts each set into parts, and counts each part where its pieces meet. Any `late` join is made there too.
 bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::optional<pb::WholeScan>& whole_scan,
                         LateJoins* late) {
+  if (!short_cuts_.Allows("set_parts")) return false;
   OperatorPtr& child = aggregate.children[0];
   const std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, Distincts::kAsParts);
   const TableScanData* driving = DrivingScanOf(*child);
@@ -414,6 +430,7 @@ bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::o
   // It must be a column of its own.
   if (std::ranges::any_of(aggregate.groups, [&](const ExpressionPtr& group) { return group->Equals(*part); }))
     return false;
+  NoteTaken("set_parts");
   if (late) late->Postpone();
   aggregate.groups.push_back(std::move(part));
   const uint64_t own_rows = aggregate.estimated_cardinality;
@@ -457,6 +474,7 @@ Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
   OperatorPtr& child = merge.children[0];
   auto& partial = child->Cast<LogicalAggregate>();
   const size_t groups = merge.groups.size();
+  NoteTaken("spread_grouping_sets");
   partial.grouping_sets = merge.grouping_sets;
   partial.groupings_index = binder_.GenerateTableIndex();
   partial.grouping_functions = merge.grouping_functions;
@@ -488,8 +506,8 @@ Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
 // Once equal arguments have met, each part can finish with its own, and only plain states are left to merge.
 bool Placer::SpreadDistinctArguments(LogicalAggregate& aggregate, const Partitioning& input) {
   const auto keys = [&] { return WithoutVolatile(SharedArgumentsOfDistincts(aggregate)); };
-  if (aggregate.grouping_sets.size() > 1 || !FindExtraGroups(context_, aggregate, Distincts::kDisjoint) ||
-      keys().empty()) {
+  if (!short_cuts_.Allows("disjoint_distincts") || aggregate.grouping_sets.size() > 1 ||
+      !FindExtraGroups(context_, aggregate, Distincts::kDisjoint) || keys().empty()) {
     return false;
   }
   if (!input.FindIn(keys())) {
@@ -500,6 +518,7 @@ bool Placer::SpreadDistinctArguments(LogicalAggregate& aggregate, const Partitio
     if (!late.empty()) late.Restore();
   }
   AddPartialAggregate(binder_, aggregate, Distincts::kDisjoint);
+  NoteTaken("disjoint_distincts");
   return true;
 }
 

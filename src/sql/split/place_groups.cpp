@@ -72,14 +72,15 @@ Distribution Placer::PlaceWindow(OperatorPtr& op) {
   if (!input || MobilityOf(context_, window) == Mobility::kCoordinatorOnly) return Gather(child, input);
   const Keys keys = WithoutVolatile(PartitionsOfEveryWindow(window));
   if (input->FindIn(keys)) return input;
-  if (IsSurelySmall(*child)) return Gather(child, input);
+  if (IsSurelySmall(*child) && !short_cuts_.Forces("windows_on_workers")) return Gather(child, input);
   if (!keys.empty()) return BringTogether(child, *input, keys);
 
   const auto keys_of = [&](const ExpressionPtr& call) {
     return WithoutVolatile(KeysOf(call->Cast<duckdb::BoundWindowExpression>().partitions));
   };
   if (std::ranges::any_of(window.expressions, &Keys::empty, keys_of)) {
-    if (!SortsSoonerOnWorker(window)) return Gather(child, input);
+    if (!short_cuts_.Wants("windows_on_workers", SortsSoonerOnWorker(window))) return Gather(child, input);
+    NoteTaken("windows_on_workers");
     const duckdb::BoundConstantExpression one_place(duckdb::Value::BOOLEAN(true));
     Partition(child, {}, {&one_place});
     return Partitioning();

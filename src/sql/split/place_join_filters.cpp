@@ -51,15 +51,17 @@ constexpr uint64_t kLeastRowsForNeedles = 2'000'000;
 constexpr uint64_t kMaxRowsOfNeedles = 4 * kMaxNeedles;
 
 // Whether most row groups are likely to lack all the keys of so many rows, which only their Bloom filters can tell.
-bool SuitsNeedles(duckdb::LogicalGet& scan, ColumnBinding column, uint64_t keys) {
+bool SuitsNeedles(duckdb::LogicalGet& scan, ColumnBinding column, uint64_t keys, const ShortCuts& short_cuts) {
   constexpr uint64_t kMostRowsPerValue = 16;
   const TableScanData& data = *AsTableScan(scan);
   const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
   const duckdb::LogicalType& type = scan.GetColumnType(index);
-  if (keys > kMaxRowsOfNeedles || RowsInFiles(data) < kLeastRowsForNeedles || index.IsVirtualColumn() ||
-      (type != duckdb::LogicalType::UUID && type != duckdb::LogicalType::VARCHAR) || !kernels::EqualsByBytes(type))
+  if (keys > kMaxRowsOfNeedles || !short_cuts.Wants("needles", RowsInFiles(data) >= kLeastRowsForNeedles) ||
+      index.IsVirtualColumn() || (type != duckdb::LogicalType::UUID && type != duckdb::LogicalType::VARCHAR) ||
+      !kernels::EqualsByBytes(type))
     return false;
-  return !data.table || EstimateValuesInTable(scan, column) * kMostRowsPerValue >= data.table->row_count();
+  return !data.table || short_cuts.Forces("needles") ||
+         EstimateValuesInTable(scan, column) * kMostRowsPerValue >= data.table->row_count();
 }
 
 void AddNeedles(duckdb::LogicalGet& scan, ColumnBinding column, const duckdb::ColumnDataCollection& keys) {
@@ -72,12 +74,14 @@ void AddNeedles(duckdb::LogicalGet& scan, ColumnBinding column, const duckdb::Co
     }
   }
   if (values.empty() || values.size() > kMaxNeedles) return;
+  NoteTaken("needles");
   AddFilter(scan, scan.GetColumnIds()[column.column_index].GetPrimaryIndex(),
             duckdb::make_uniq<duckdb::OptionalFilter>(duckdb::make_uniq<duckdb::InFilter>(std::move(values))));
 }
 
-bool GainsByKeys(const KeySource& target, uint64_t keys) {
-  return SuitsNeedles(*target.scan, target.column, keys) || IsClusteredBy(*target.scan, target.column);
+bool GainsByKeys(const KeySource& target, uint64_t keys, const ShortCuts& short_cuts) {
+  return SuitsNeedles(*target.scan, target.column, keys, short_cuts) ||
+         short_cuts.Wants("pruning_by_keys", IsClusteredBy(*target.scan, target.column));
 }
 
 // Calls `use` with each equality's key in `side`, and each target that it has in the other side.
@@ -134,6 +138,7 @@ void FilterByOnlyRow(duckdb::ClientContext& context, LogicalOperator& join, size
       if (type != value.type()) continue;
       auto filter = duckdb::make_uniq<duckdb::ConstantFilter>(comparison, value);
       const ExpressionPtr test = filter->ToExpression(BoundColumnRefExpression(type, target.column));
+      NoteTaken("bounds_by_one_row");
       KeepFiles(*target.scan, FindFiles(*target.scan, TranslateCondition(*target.scan, *test)));
       if (!(type.IsNumeric() || type.IsTemporal()) || !kernels::IsNarrowInteger(type)) continue;
       target.scan->table_filters.PushFilter(index, std::move(filter));
@@ -149,7 +154,10 @@ bool Placer::BoundsClusteredScan(LogicalOperator& join, size_t side) const {
   return std::ranges::any_of(join.Cast<duckdb::LogicalComparisonJoin>().conditions, [&](const auto& condition) {
     return std::ranges::contains(kOrderings, condition.comparison) &&
            std::ranges::any_of(FindKeySources(join.children[1 - side], side == 0 ? *condition.right : *condition.left),
-                               [](const KeySource& target) { return IsClusteredBy(*target.scan, target.column); });
+                               [&](const KeySource& target) {
+                                 return short_cuts_.Wants("bounds_by_one_row",
+                                                          IsClusteredBy(*target.scan, target.column));
+                               });
   });
 }
 
@@ -161,7 +169,7 @@ void Placer::PruneByRepeatedSide(LogicalOperator& join, size_t side) {
     const std::optional<KeyOrigin> origin = OriginOf(rows, key);
     const bool has_key_set = origin && !origin->is_filtered_later && comparison == ExpressionType::COMPARE_EQUAL &&
                              GivesKeySet(*origin, *target.scan) && HoldsSmallTables(context_);
-    if (has_key_set || key.IsVolatile() || !GainsByKeys(target, rows.estimated_cardinality)) return;
+    if (has_key_set || key.IsVolatile() || !GainsByKeys(target, rows.estimated_cardinality, short_cuts_)) return;
     const BoundColumnRefExpression column(key.return_type, target.column);
     if (!DropsRows(rows) && EstimateMatchingShare(context_, *target.scan, column, rows, key) > kMaxKeptShare) return;
     OperatorPtr keys = rows.Copy(context_);
@@ -176,13 +184,16 @@ void Placer::PruneFiles(OperatorPtr keys, ExpressionType comparison, duckdb::Log
   if (!FitsEveryWorker(*keys)) return;
   const duckdb::ColumnDataCollection& rows = keys->Cast<LogicalComputed>().rows();
   const bool null_matches = comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
-  if (PrunableColumn(scan, column)) PruneByKeys(scan, column, rows, null_matches);
-  if (!null_matches && SuitsNeedles(scan, column, rows.Count())) AddNeedles(scan, column, rows);
+  if (PrunableColumn(scan, column) && short_cuts_.Allows("pruning_by_keys")) {
+    PruneByKeys(scan, column, rows, null_matches);
+    NoteTaken("pruning_by_keys");
+  }
+  if (!null_matches && SuitsNeedles(scan, column, rows.Count(), short_cuts_)) AddNeedles(scan, column, rows);
 }
 
 void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
   if (!options_.pruning) return;
-  FilterByOnlyRow(context_, join, side);
+  if (short_cuts_.Allows("bounds_by_one_row")) FilterByOnlyRow(context_, join, side);
   LogicalOperator& rows = *join.children[side];
   const bool on_workers = dynamic_cast<LogicalShuffled*>(&rows) != nullptr;
   // The second part of a key faces only the rows that the first has left.
@@ -190,7 +201,7 @@ void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
   ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const KeySource& target) {
     if (key.IsVolatile()) return;
     if (steps_.runs() && rows.estimated_cardinality <= kMaxPruningKeys &&
-        GainsByKeys(target, rows.estimated_cardinality)) {
+        GainsByKeys(target, rows.estimated_cardinality, short_cuts_)) {
       PruneFiles(ReadKeys(binder_, rows, key, false), comparison, *target.scan, target.column);
     }
 
@@ -203,7 +214,8 @@ void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
     const bool pays = scanned >= options_.filtered_rows && scanned > rows.estimated_cardinality &&
                       share <= kMaxKeptShare &&
                       static_cast<double>(scanned) * share_left * kKeysPerShuffledRow > keys_read;
-    if (!pays && options_.filtered_rows > 0) return;
+    if (!short_cuts_.Wants("key_filters", pays || options_.filtered_rows == 0)) return;
+    NoteTaken("key_filters");
     share_left *= share;
     OperatorPtr& filtered = *target.filtered;
     filtered = duckdb::make_uniq<LogicalKeyFilter>(std::move(filtered), column.Copy(), comparison,

@@ -82,6 +82,7 @@ Distribution Placer::PlaceJoin(LogicalOperator& join) {
       const bool is_large = EstimateWork(*join.children[*side]) >= options_.repeated_bytes;
       if (is_large && IsSelfContained(join) && !IsLookUp(context_, join, *side))
         return PlaceJoinInSteps(join, 1 - *side, driving);
+      NoteTaken("repeated_sides");
       if (*side == 0) SwapSides(join);
       return driving;
     }
@@ -94,6 +95,7 @@ Distribution Placer::PlaceJoin(LogicalOperator& join) {
 
 std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
   join.ResolveOperatorTypes();
+  if (!short_cuts_.Allows("repeated_sides")) return std::nullopt;
   if ((BoundsClusteredScan(join, 0) || BoundsClusteredScan(join, 1)) && IsSelfContained(join)) return std::nullopt;
   const std::array work = {EstimateWork(*join.children[0]), EstimateWork(*join.children[1])};
   const auto may_repeat = [&](size_t side) {
@@ -106,14 +108,16 @@ std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
   };
   const auto is_small = [&](size_t side) { return work[side] <= options_.repeated_bytes / kSmallShare; };
   const auto is_cheap_look_up = [&](size_t side) {
-    return IsCheapLookUp(context_, join, side, {CountWorkers(), RoomOnWorkers(), options_.always_filters_late});
+    return IsCheapLookUp(context_, join, side, {CountWorkers(), RoomOnWorkers()});
   };
 
   const size_t smaller = work[0] < work[1] ? 0 : 1;
   const std::array rows = {RowsOfLargestTable(*join.children[0]), RowsOfLargestTable(*join.children[1])};
   const size_t dimension = rows[0] < rows[1] ? 0 : 1;
   if (rows[0] != rows[1] && rows[dimension] != 0 && may_repeat(dimension)) {
-    if ((dimension == smaller && is_small(dimension)) || is_cheap_look_up(dimension)) return dimension;
+    const bool tries_look_up = short_cuts_.Forces("late_filters") || short_cuts_.Forces("turned_joins");
+    if ((dimension == smaller && is_small(dimension) && !tries_look_up) || is_cheap_look_up(dimension))
+      return dimension;
   }
   for (const size_t side : {smaller, 1 - smaller}) {
     if (work[side] >= options_.repeated_bytes || !may_repeat(side)) continue;

@@ -51,11 +51,11 @@ std::optional<pb::LeaderLists> Placer::ChooseLists(LogicalAggregate& aggregate, 
                                                    bool lists_all) {
   LogicalOperator& child = *aggregate.children[0];
   const TableScanData* driving = AsTableScan(LeftmostLeaf(child));
-  if (driving == nullptr || options_.gathered_rows == 0) return std::nullopt;
+  if (driving == nullptr || options_.gathered_rows == 0 || !short_cuts_.Allows("leading_groups")) return std::nullopt;
   pb::LeaderLists lists;
   lists.set_length(std::max(kShortestList, kListedPerWinner * ranking.winners));
   lists.set_nulls_first(ranking.nulls_first);
-  if (options_.always_lists_leaders) return lists;
+  if (short_cuts_.Forces("leading_groups")) return lists;
 
   const double senders = CountSenders(child);
   const auto rows = static_cast<double>(child.estimated_cardinality);
@@ -98,6 +98,7 @@ bool Placer::ListLeaders(OperatorPtr& op, double& groups) {
   // If equal groups have become one, the candidates' keys would be in other places.
   if (partial.groups.size() != aggregate.groups.size()) return false;
   SendLists(partial, *form, aggregate.expressions[ranking->aggregate]->Copy());
+  NoteTaken("leading_groups");
   OperatorPtr& lists = merge.children[0];
   Gather(lists, Partitioning());
   Stage& stage = *GatheredStage(*lists);

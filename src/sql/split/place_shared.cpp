@@ -68,13 +68,17 @@ Distribution Placer::PlaceCorrelatedJoin(duckdb::LogicalComparisonJoin& join) {
   const size_t outer = join.delim_flipped;
   OperatorPtr& rows = join.children[outer];
   if (!IsSelfContained(join)) return PlaceOnCoordinator(join);
-  if (JoinExistsDirectly(context_, join)) {
+  if (short_cuts_.Allows("direct_exists") && JoinExistsDirectly(context_, join)) {
+    NoteTaken("direct_exists");
     MakePlain(join);
     TakeKeyStatistics(join);
     return PlaceJoin(join);
   }
-  const bool scans_again = IsCheaperToScanAgain(*rows) && IsRepeatable(context_, *rows);
-  if (!scans_again) {
+  const bool scans_again =
+      short_cuts_.Wants("rescanned_outer_rows", IsCheaperToScanAgain(*rows)) && IsRepeatable(context_, *rows);
+  if (scans_again) {
+    NoteTaken("rescanned_outer_rows");
+  } else {
     const Distribution distribution = PlaceChild(join, outer);
     Materialize(rows, distribution, WithoutVolatile(FindJoinKeys(join)[outer]));
   }

@@ -91,7 +91,9 @@ OperatorPtr Placer::SampleKeys(OperatorPtr rows, std::span<const duckdb::BoundOr
 
 bool Placer::ShuffleByRanges(OperatorPtr& child, Distribution& input,
                              std::span<const duckdb::BoundOrderByNode> orders) {
-  const auto is_few = [&] { return IsFew(static_cast<double>(child->estimated_cardinality)); };
+  const auto is_few = [&] {
+    return !short_cuts_.Wants("sorted_ranges", !IsFew(static_cast<double>(child->estimated_cardinality)));
+  };
   if (!input || is_few()) return false;
 
   OperatorPtr sample;
@@ -111,6 +113,7 @@ bool Placer::ShuffleByRanges(OperatorPtr& child, Distribution& input,
   const std::vector<std::string> bounds = ChooseBounds(sample->Cast<LogicalComputed>().rows());
   ExpressionPtr route = RouteByRange(SortKey(binder_, orders), bounds);
   route->SetAlias("range of the sort key");
+  NoteTaken("sorted_ranges");
   steps_.ShuffleByRoute(child, std::move(route), bindings.size());
   child = child->Cast<LogicalShuffled>().Alias(bindings);
   return true;

@@ -7,6 +7,7 @@
 
 #include "sql/aggregates/partial_aggregate.h"
 #include "sql/logical/partitioning.h"
+#include "sql/logical/statement_short_cuts.h"
 #include "sql/split/late_joins.h"
 #include "sql/split/options.h"
 #include "sql/split/steps.h"
@@ -24,6 +25,7 @@ class Placer {
         context_(binder.context),
         steps_(steps),
         options_(options),
+        short_cuts_(ShortCutsOf(binder.context)),
         self_filtered_(options.narrowed_joins) {}
 
   // Leaves in `plan` what the coordinator runs last.
@@ -134,6 +136,7 @@ class Placer {
   duckdb::ClientContext& context_;
   Steps& steps_;
   SplitOptions options_;
+  const ShortCuts short_cuts_;
   // Joins whose second side is made from the keys of the first, and so needs no filter.
   std::vector<const duckdb::LogicalOperator*> self_filtered_;
   std::vector<duckdb::LogicalOperator*> path_;  // Those that are being placed, from the top down.

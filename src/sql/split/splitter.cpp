@@ -1,6 +1,7 @@
 #include "sql/split/splitter.h"
 
 #include "sql/estimates/cardinality.h"
+#include "sql/short_cuts.h"
 #include "sql/split/placer.h"
 #include "sql/statement_context.h"
 
@@ -11,7 +12,7 @@ SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std:
     const auto setting = settings.find(name);
     return setting != settings.end() && setting->second == value;
   };
-  if (is(kPruningSetting, "off")) options.pruning = false;
+  if (is(kPruningSetting, "off") || !ShortCuts::Of(settings).Allows("pruning")) options.pruning = false;
   if (is(kReuseSetting, "on")) options.keeps_partials = true;
   if (is(kForceExchangeSetting, "broadcast")) options.always_broadcast = true;
   if (is(kForceExchangeSetting, "broadcast") || is(kForceExchangeSetting, "shuffle")) {

@@ -18,6 +18,7 @@
 #include "sql/logical/join_sides.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
+#include "sql/short_cuts.h"
 #include "sql/split/leaves.h"
 
 namespace varve::sql {
@@ -109,6 +110,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
     // Times and serial numbers grow from file to file, so the last files' rows rule out the other files.
     if (KeepsGreatestRows(*plan_)) std::ranges::reverse(fragment.files);
     fragment.files_pruned = driving->files_pruned;
+    if (fragment.files_pruned > 0) NoteTaken("pruning");
     fragment.place = PlaceOf(*driving);
     driving->scan.clear_files();
     const uint64_t files = driving->unlisted ? driving->unlisted->files : fragment.files.size();

@@ -15,6 +15,7 @@ from tests.differential.as_written.known_errors import ONLY_IN_POSTGRES, ONLY_IN
 from tests.differential.as_written.statements import is_ordered, random_statement
 from tests.differential.sessions import Session, as_statements, random_settings
 from tests.differential.verdicts import SHOWN_ROWS, Outcome, Verdict, agreement, is_error, summary
+from tests.support.short_cuts import BOTH_WAYS, SHORT_CUTS
 
 LEAST_ANSWERED_SHARE = 0.95
 # A client reads the types of one kind alike.
@@ -170,6 +171,11 @@ class AsWritten(contextlib.AbstractContextManager):
         settings = random_settings(self.seed, number)
         self.varve.set(settings)
         verdict, detail = self.judge(statement)
+        if verdict in (Verdict.AGREED, Verdict.AGREED_ON_NOTHING):
+            for way, (other, why) in zip(BOTH_WAYS, self.varve.both_ways(lambda: self.judge(statement)), strict=True):
+                if other != verdict:
+                    verdict, detail = other, f"{why}\nSET {SHORT_CUTS} = '{way}'"
+                    break
         title = f"{verdict.value}: --as-written{' --traps' * self.traps} --seed {self.seed} --query {number}"
         return Outcome(verdict, f"{title}\n{detail}\n{as_statements(settings)}\n{statement}")
 

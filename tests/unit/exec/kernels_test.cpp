@@ -8,6 +8,7 @@
 #include <set>
 
 #include "sql/kernels/choice.h"
+#include "sql/short_cuts.h"
 #include "support/local_warehouse.h"
 #include "unit/exec/function_calls.h"
 #include "unit/exec/kernel_queries.h"
@@ -44,6 +45,9 @@ uint64_t FromEnvironment(const char* name, uint64_t otherwise) {
   return value != nullptr ? std::stoull(value) : otherwise;
 }
 
+// It must be set before any test plans a statement.
+[[maybe_unused]] const int kShortCutsTested = setenv("VARVE_TEST_SHORT_CUTS", "on", 1);
+
 class FusedTest : public ::testing::Test {
  protected:
   FusedTest() {
@@ -62,6 +66,7 @@ class FusedTest : public ::testing::Test {
     sql::StatementContext context = warehouse_.NewContext(std::make_shared<LocalExchange>(*executor_, schedule));
     context.settings = {{sql::kernels::kSetting, fused ? "on" : "off"}, {sql::kTimeZoneSetting, time_zone_}};
     context.operator_bytes = [this] { return operator_bytes_; };
+    context.settings[sql::kShortCutsSetting] = short_cuts_;
     if (reuses_) context.settings["result_reuse"] = "on";
     return context;
   }
@@ -111,6 +116,7 @@ class FusedTest : public ::testing::Test {
   std::unique_ptr<exec::Executor> executor_ = warehouse_.NewExecutor();
   uint64_t schedule_seed_ = 0;
   bool reuses_ = false;
+  std::string short_cuts_ = "all";
   bool units_return_ = false;
   uint64_t operator_bytes_ = 0;
   std::string time_zone_ = "UTC";
@@ -140,7 +146,8 @@ TEST_F(FusedTest, ListsOfLeadersProveTheWinnersOrAreIgnored) {
       CASE WHEN k < 40 THEN 1 END AS mostly_null, (i % 5)::HUGEINT << 70 AS huge FROM range(40000) t(i))");
   warehouse_.Load("names", 9000);
   warehouse_.Load("lines", 2500);
-  engine_ = warehouse_.NewEngine({.always_lists_leaders = true});
+  engine_ = warehouse_.NewEngine();
+  short_cuts_ = "+leading_groups";
   units_return_ = true;
   std::set<size_t> scans;
   for (const char* keys : {"k", "moving", "even", "name", "pair, i % 2", "nullif(k, 2)"}) {
@@ -215,8 +222,7 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
   const uint64_t first = FromEnvironment("VARVE_FUSED_SEED", 0);
   const uint64_t count = FromEnvironment("VARVE_FUSED_QUERIES", 300);
   std::unique_ptr<sql::Engine> merging_on_workers = warehouse_.NewEngine({.gathered_bytes = 0});
-  std::unique_ptr<sql::Engine> filtering_late =
-      warehouse_.NewEngine({.repeated_bytes = 1, .gathered_bytes = 0, .always_filters_late = true});
+  std::unique_ptr<sql::Engine> filtering_late = warehouse_.NewEngine({.repeated_bytes = 1, .gathered_bytes = 0});
   uint64_t answered = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const std::string text = FusedQueries(seed).Next();
@@ -228,7 +234,9 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
     const Outcome general = Run(text, false);
     std::unique_ptr<sql::Engine>& other = seed % 4 == 2 ? merging_on_workers : filtering_late;
     if (seed % 4 >= 2) std::swap(engine_, other);
+    short_cuts_ = seed % 4 == 3 ? "+late_filters" : "all";
     const Outcome fused = Run(text, true);
+    short_cuts_ = "all";
     if (seed % 4 >= 2) std::swap(engine_, other);
     // Which rows reach a failing expression depends on the order of the steps.
     if (!general || (!fused && fused.error().starts_with("22") && text.contains("WHERE true AND"))) {
@@ -318,7 +326,8 @@ TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
 }
 
 TEST_F(FusedTest, JoinsAreTurnedAndFilteredLateWithTheSameRows) {
-  engine_ = warehouse_.NewEngine({.repeated_bytes = 1, .gathered_bytes = 0, .always_filters_late = true});
+  engine_ = warehouse_.NewEngine({.repeated_bytes = 1, .gathered_bytes = 0});
+  short_cuts_ = "+late_filters";
   for (const char* text : {
            // The optimiser builds the few rows of the crowd, though they have the key.
            "SELECT items.name, count(*), sum(tiny) FROM f JOIN crowd ON crowd.id = wide "

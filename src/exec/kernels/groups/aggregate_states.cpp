@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/require.h"
 #include "embedded/average_state.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/dialect/numbers/names.h"
@@ -112,7 +113,7 @@ std::optional<AggregateStates::Kernel> AggregateStates::KernelOf(const BoundAggr
   if (!IsExact(type) && type.id() != duckdb::LogicalTypeId::BOOLEAN) return std::nullopt;
   if (type.id() == duckdb::LogicalTypeId::UHUGEINT) return std::nullopt;
   if (is_narrow) return Kernel{sums ? AddToSums<int64_t> : AddToAverages<int64_t>};
-  VARVE_CHECK(bytes == sizeof(SumState<hugeint_t>));
+  VARVE_REQUIRE(bytes == sizeof(SumState<hugeint_t>));
   return Kernel{sums ? AddToSums<hugeint_t> : AddToAverages<hugeint_t>};
 }
 

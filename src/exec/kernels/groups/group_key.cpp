@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/require.h"
 #include "exec/kernels/terms/operators.h"
 #include "sql/content_names.h"
 
@@ -138,7 +139,7 @@ Integers GroupKey::Numbers(const int64_t* items) const {
 }
 
 Integers GroupKey::NumbersOf(const Integers& values, size_t count) {
-  VARVE_CHECK(is_numbered());
+  VARVE_REQUIRE(is_numbered());
   Number({.integers = &values}, count, room_.values.get());
   return Numbers(room_.values.get());
 }

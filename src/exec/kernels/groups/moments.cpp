@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/require.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/dialect/syntax.h"
 
@@ -92,7 +93,7 @@ class Moments : public Accumulator {
 
   Moments(Terms& terms, const duckdb::BoundAggregateExpression& call, duckdb::ArenaAllocator& arena, StateOf state_of)
       : call_(call), input_(call.bind_info.get(), arena), state_of_(state_of), taken_(terms, call) {
-    VARVE_CHECK(call.function.state_size(call.function) == sizeof(State));
+    VARVE_REQUIRE(call.function.state_size(call.function) == sizeof(State));
     for (size_t i = 0; i < kArguments; ++i) arguments_[i] = &terms.Get(*call.children[i]);
   }
 

@@ -1,5 +1,6 @@
 #include "exec/kernels/joins/dimensions.h"
 
+#include "base/require.h"
 #include "catalog/files/scan_entry.h"
 #include "columns/encoder.h"
 #include "embedded/instance.h"
@@ -207,7 +208,7 @@ class Dimensions::Loading {
       owner_.tables_.RequireRoom(bytes += BytesOf(pieces[i]));
     });
     WholeColumn whole = Join(std::move(pieces), relation_.types[column], true, owner_.tables_);
-    VARVE_CHECK(whole.rows == std::max(rows_, 1U));
+    VARVE_REQUIRE(whole.rows == std::max(rows_, 1U));
     return whole;
   }
 

@@ -1,5 +1,7 @@
 #include "exec/kernels/joins/join_side.h"
 
+#include "base/require.h"
+
 namespace varve::exec::kernels {
 namespace {
 
@@ -111,7 +113,7 @@ const KeyPrints& JoinSide::PrintsOf(size_t part) const {
 }
 
 bool JoinSide::Find(std::span<const Keys> key, size_t count, bool matched, Buffer& scratch, int64_t* rows) const {
-  VARVE_CHECK(!has_only_prints_);
+  VARVE_REQUIRE(!has_only_prints_);
   if (const KeyIndex* small = SmallIndex()) return small->Find(key, count, scratch, rows);
   const bool missing = table_.index->Find(key, count, scratch, rows);
   return Filter(count, matched, rows) || missing;

@@ -5,6 +5,8 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
 
+#include "sql/short_cuts.h"
+
 namespace varve::sql::dialect {
 namespace {
 
@@ -45,6 +47,7 @@ void CompareLocally(ClientContext& connection, duckdb::Expression& expression) {
   Bound& other = is_left ? comparison.right : comparison.left;
   Bound* local = LocalMidnightOf(*midnight);
   if (const auto limit = local ? AmongMidnights(connection, *other) : std::nullopt) {
+    NoteTaken("local_midnights");
     midnight = std::move(*local);
     other = BindConstant(*limit);
   }

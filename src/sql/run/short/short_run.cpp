@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/run/short/rows.h"
+#include "sql/short_cuts.h"
 #include "sql/split/stage.h"
 #include "sql/wire/batch.h"
 
@@ -199,6 +200,7 @@ ChunkSource StartShortRun(duckdb::ClientContext& connection, duckdb::LogicalOper
   if (!rows) return nullptr;
   static metrics::Counter runs("short_runs_total", "Queries whose last step ran without DuckDB's executor");
   runs.Add();
+  NoteTaken("short_runs");
   return [&connection, rows = std::move(rows)]() -> duckdb::unique_ptr<duckdb::DataChunk> {
     const duckdb::DataChunk* chunk = rows->Next();
     if (chunk == nullptr) return nullptr;

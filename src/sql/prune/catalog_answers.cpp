@@ -1,4 +1,4 @@
-#include "sql/prune/shortcuts.h"
+#include "sql/prune/catalog_answers.h"
 
 #include <duckdb/planner/operator/list.hpp>
 
@@ -11,6 +11,7 @@
 #include "embedded/order_key.h"
 #include "sql/estimates/estimates.h"
 #include "sql/prune/pruning.h"
+#include "sql/short_cuts.h"
 
 namespace varve::sql {
 namespace {
@@ -174,6 +175,7 @@ void AggregateFromCatalog(duckdb::Binder& binder, OperatorPtr& op) {
     return;
   }
   KeepFiles(*scan, {std::from_range, std::views::values(needed)});
+  NoteTaken("catalog_answers");
   if (known == 0) return;
 
   const duckdb::idx_t table_index = std::exchange(aggregate.aggregate_index, binder.GenerateTableIndex());
@@ -188,8 +190,8 @@ void AggregateFromCatalog(duckdb::Binder& binder, OperatorPtr& op) {
 
 }  // namespace
 
-void TakeShortcuts(duckdb::Binder& binder, OperatorPtr& plan) {
-  for (OperatorPtr& child : plan->children) TakeShortcuts(binder, child);
+void AnswerFromCatalog(duckdb::Binder& binder, OperatorPtr& plan) {
+  for (OperatorPtr& child : plan->children) AnswerFromCatalog(binder, child);
   if (plan->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return AggregateFromCatalog(binder, plan);
   const std::optional<uint64_t> rows = RowsUpToLimit(*plan);
   if (!rows) return;

@@ -1,0 +1,22 @@
+"""Forbidding and forcing the short cuts that src/sql/short_cuts.h names."""
+
+import re
+from collections import Counter
+
+from tests.support.metrics import metrics
+
+SHORT_CUTS = "varve_test.short_cuts"
+USUAL = "all"
+FORBIDDEN = "-all"
+FORCED = "+all"
+BOTH_WAYS = (FORBIDDEN, FORCED)
+
+
+def count_taken(cluster):
+    """Once any has been taken, it has every name."""
+    taken = Counter()
+    for node in cluster.nodes("coordinator") + cluster.nodes("worker"):
+        for sample, value in metrics(node).items():
+            if name := re.fullmatch(r'varve_short_cuts_total\{name="(\w+)"\}', sample):
+                taken[name[1]] += int(value)
+    return taken
