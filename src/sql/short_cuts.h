@@ -26,7 +26,6 @@ inline constexpr auto kShortCutNames = std::to_array<std::string_view>({
     "kept_results",
     "content_names",
     // These rewrite a plan once.
-    "unnest_in_place",
     "constant_subqueries",
     "unused_joins",
     "early_look_ups",

@@ -177,3 +177,9 @@ SELECT list_contains([[4]::INT[1]], [4, 5]::INT[2]), list_position([[4, 5]::INT[
 --> f | NULL | t
 SELECT list_concat([[4, 5]::INT[2]], [[6]::INT[1]]);
 --> [[4,5],[6]]
+
+-- case: an array's elements keep their order without the optimiser too (bug 7200)
+CREATE TABLE baskets AS SELECT 1 AS id, [3, 1, 2] AS items;
+SET optimizer = off;
+SELECT id, string_agg(item::VARCHAR, '') FROM baskets, unnest(items) u(item) GROUP BY id;
+--> 1 | 312

@@ -58,7 +58,7 @@ def difference(postgres, varve, statement):
     for way in BOTH_WAYS if QUERY.match(statement) and not refusal else []:
         varve.execute(f"SET {SHORT_CUTS} = '{way}'")
         got = answer(varve, statement)
-        varve.execute("RESET {SHORT_CUTS}")
+        varve.execute(f"RESET {SHORT_CUTS}")
         if got != expected:
             return f"{statement}\n  PostgreSQL: {expected}\n  With short_cuts = '{way}': {got}"
     return None

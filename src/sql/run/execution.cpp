@@ -93,9 +93,9 @@ bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
 
 void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   query.is_optimized = true;
+  UnnestInPlace(query.plan);  // This is no short cut, since it decides the order of an array's elements.
   if (!IsOptimizerOn(workspace.state().context.settings)) return;
   const ShortCuts short_cuts = ShortCutsOf(workspace.connection());
-  if (short_cuts.Allows("unnest_in_place")) UnnestInPlace(query.plan);
   if (short_cuts.Allows("constant_subqueries")) InlineConstantSubqueries(*query.plan);
   for (UniqueKey& key : DropUnusedJoins(workspace.connection(), query.plan)) {
     query.premises.emplace_back([key = std::move(key)](Workspace& later) { return key.Holds(later.connection()); });

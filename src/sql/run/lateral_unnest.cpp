@@ -7,8 +7,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "sql/short_cuts.h"
-
 namespace varve::sql {
 namespace {
 
@@ -84,7 +82,6 @@ void Visit(OperatorPtr& root, OperatorPtr& op) {
       !std::ranges::all_of(join.conditions, std::bind_front(ReunitesRow, std::cref(join), steps))) {
     return;
   }
-  NoteTaken("unnest_in_place");
   DropRowNumbers(join);
   const Bindings before = join.children[0]->GetColumnBindings();
   Expressions carried = ColumnsOf(*join.children[0]);
