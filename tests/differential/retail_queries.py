@@ -123,10 +123,10 @@ FIXED = [
     "SELECT count(DISTINCT customer_id) FROM visits JOIN promotions ON day BETWEEN first_day AND last_day",
     "SELECT day, max(minutes) FROM visits WHERE store_id = # GROUP BY 1",
     "SELECT id / 3, order_id, sum(amount) FROM sales GROUP BY 1, 2 HAVING sum(amount) > 1#0",
-    """SELECT brand, sum(amount) FROM sales s LEFT JOIN products p ON p.product_id = s.product_id
-       LEFT JOIN brands b ON b.brand_id = p.brand_id WHERE brand > 'Brand #' GROUP BY 1""",
-    """SELECT brand, count(*) FROM sales s JOIN orders o ON o.order_id = s.order_id
-       JOIN brands b ON b.brand_id = o.store_id WHERE o.order_id % 300 = # AND till < 'Till 4' GROUP BY 1""",
+    """SELECT tier, sum(amount) FROM sales s LEFT JOIN products p ON p.product_id = s.product_id
+       JOIN tiers t ON p.price BETWEEN t.low AND t.high WHERE quantity <> # GROUP BY 1""",
+    """SELECT o.day, sum(amount) FROM sales s LEFT JOIN orders o ON o.order_id = s.order_id
+       LEFT JOIN promotions m ON s.day BETWEEN m.first_day AND m.last_day WHERE s.quantity > # / 4 GROUP BY 1""",
 ]
 
 

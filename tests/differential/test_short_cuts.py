@@ -12,6 +12,7 @@ import pytest
 from tests.differential import retail_queries
 from tests.differential.sessions import Session, as_statements
 from tests.support.short_cuts import FORBIDDEN, FORCED, SHORT_CUTS, USUAL, count_taken
+from tests.support.summaries import SHORT_HASHES
 
 CLUSTER_OPTIONS = {"workers": 2}
 SEED = int(os.environ.get("VARVE_SHORT_CUTS_SEED", "1"))
@@ -42,38 +43,51 @@ def answer(session, statements, settings):
     return sorted(rows, key=repr) if isinstance(rows, list) and not query.endswith("ORDER BY 2, 1") else rows
 
 
+def make_shop(session):
+    """Gives the version before the shop's DELETE."""
+    for statement in retail_queries.SETUP:
+        if "DELETE" in statement:
+            version = session.info.parameter_status("varve.version")
+        session.execute(statement)
+    return version
+
+
 @pytest.fixture(scope="module")
 def shop(cluster):
-    """Gives a session, and the version before the shop's DELETE."""
     with Session.open(cluster.dsn) as session:
-        for statement in retail_queries.SETUP:
-            if "DELETE" in statement:
-                version = session.info.parameter_status("varve.version")
-            session.execute(statement)
-        yield session, version
+        yield session, make_shop(session)
 
 
-def test_every_short_cut_is_taken_and_none_changes_an_answer(cluster, shop):
-    session, version = shop
-    before = count_taken(cluster)
+def assert_same_answers(session, version, names, numbers):
     differences = []
-    for number in range(STATEMENTS):
+    for number in numbers:
         rng = random.Random(f"short cuts {SEED} {number}")
         statements = retail_queries.random_statements(rng, number, version)
         expected = answer(session, statements, PLAIN)
         assert not isinstance(expected, Exception), f"{statements}: {expected}"
-        for settings in random_ways(rng, sorted(before)):
+        for settings in random_ways(rng, names):
             if (got := answer(session, statements, settings)) != expected:
                 differences.append(
                     f"{as_statements(settings)};\n{'; '.join(statements)}\n  {got!s:.200}\n  not {expected!s:.200}"
                 )
                 break
     assert not differences, f"{len(differences)} differ\n" + "\n\n".join(differences[:20])
-    taken = count_taken(cluster)
-    taken.subtract(before)
+
+
+def test_every_short_cut_is_taken_and_none_changes_an_answer(cluster, shop):
+    before = count_taken(cluster)
+    assert before
+    assert_same_answers(*shop, sorted(before), range(STATEMENTS))
+    taken = count_taken(cluster) - before
     print(taken)
-    assert taken
-    assert [name for name, times in taken.items() if times == 0] == []
+    assert [name for name in before if name not in taken] == []
+
+
+def test_hashes_of_a_few_bits_change_no_answer(make_cluster):
+    cluster = make_cluster(env=SHORT_HASHES)
+    with Session.open(cluster.dsn) as session:
+        version = make_shop(session)
+        assert_same_answers(session, version, sorted(count_taken(cluster)), range(STATEMENTS, STATEMENTS * 13 // 10))
 
 
 def test_a_forbidden_short_cut_is_never_taken(cluster, shop):

@@ -11,6 +11,7 @@
 #include "embedded/column_type.h"
 #include "sql/content_names.h"
 #include "sql/keys/passing_keys.h"
+#include "sql/summary/hashes.h"
 #include "sql/summary/integer_text.h"
 #include "sql/watched_table.h"
 
@@ -78,8 +79,8 @@ struct Comparison {
 
   // Keys that only hash alike make partners that are none, and those can only break an agreement.
   static std::string HashOf(const std::vector<std::string>& keys) {
-    return fmt::format("CASE WHEN {} IS NOT NULL THEN hash({}) END", fmt::join(keys, " IS NOT NULL AND "),
-                       fmt::join(keys, ", "));
+    return fmt::format("CASE WHEN {} IS NOT NULL THEN {} END", fmt::join(keys, " IS NOT NULL AND "),
+                       SelectorText(fmt::to_string(fmt::join(keys, ", "))));
   }
 
   // It gives the most rows that have one key.
@@ -87,8 +88,8 @@ struct Comparison {
     const auto keys = std::views::iota(0UZ, sides[side].keys.size()) |
                       std::views::transform([](size_t place) { return fmt::format("c{}", place); });
     return {fmt::format("SELECT coalesce(max(n), 0) FROM (SELECT count(*) AS n FROM varve_changed_files(0) "
-                        "GROUP BY (hash({}) >> 1)::BIGINT)",
-                        fmt::join(keys, ", ")),
+                        "GROUP BY {})",
+                        SelectorText(fmt::to_string(fmt::join(keys, ", ")))),
             {ProbeInput(added, sides[side].keys)}};
   }
 
