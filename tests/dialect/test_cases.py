@@ -59,7 +59,8 @@ def difference(postgres, varve, statement):
         varve.execute(f"SET {SHORT_CUTS} = '{way}'")
         got = answer(varve, statement)
         varve.execute(f"RESET {SHORT_CUTS}")
-        if got != expected:
+        # Other plans may order rows that tie otherwise, and an ORDER BY in the text may be only a window's.
+        if isinstance(got, str) or (got[0], sorted(got[1], key=repr)) != (expected[0], sorted(expected[1], key=repr)):
             return f"{statement}\n  PostgreSQL: {expected}\n  With short_cuts = '{way}': {got}"
     return None
 
