@@ -17,7 +17,6 @@ using catalog::Blobs;
 // Saving shares its host with queries, and nothing waits for it.
 constexpr size_t kPartsSavedAtOnce = 6;
 constexpr size_t kPartsLoadedAtOnce = 16;
-constexpr size_t kMaxListedCheckpoints = 1000;
 
 using BlobsByContent = absl::flat_hash_map<std::string_view, Blob>;
 
@@ -93,7 +92,26 @@ Term TermOf(const pb::Manifest& manifest) {
           .longest_read_lease = Duration(manifest.longest_read_lease_us())};
 }
 
+Slot HighestListed(store::ObjectStore& store, std::string_view prefix) {
+  Slot highest = 0;
+  for (const store::ObjectInfo& object : store.List(std::string(prefix), "", SIZE_MAX))
+    highest = std::max(highest, KeyNumber(prefix, object.key));
+  return highest;
+}
+
 }  // namespace
+
+// A listing is no snapshot. It may have read the names before a new checkpoint came, and look at the old one after that
+// has gone. But a marker is written between those two changes, and stays. So a listing is complete if no marker has
+// come while it ran.
+Slot NewestCheckpoint(store::ObjectStore& store, Slot expected) {
+  for (std::optional<uint64_t> last_marker;;) {
+    const Slot newest = HighestListed(store, kCheckpointPrefix);
+    if (newest >= expected) return newest;
+    const uint64_t marker = HighestListed(store, kMarkerPrefix);
+    if (std::exchange(last_marker, marker) == marker) return newest;
+  }
+}
 
 Task StoredCheckpoints::SaveParts(Checkpoint checkpoint, uint64_t writer, std::optional<pb::Manifest>& saved) {
   const Slot slot = checkpoint.catalog.slot();
@@ -145,14 +163,13 @@ Task StoredCheckpoints::Save(Checkpoint checkpoint, uint64_t writer) {
   if (stored && DecodeManifest(*stored).slot_hash() == manifest->slot_hash()) slot_ = slot;
 }
 
-Task StoredCheckpoints::FindNewest(Slot& newest) {
-  const std::vector<std::string> keys = co_await calls_.List(kCheckpointPrefix, "", kMaxListedCheckpoints);
-  for (const std::string& key : keys) newest = std::max(newest, KeyNumber(kCheckpointPrefix, key));
+Task StoredCheckpoints::FindNewest(Slot expected, Slot& newest) {
+  newest = co_await calls_.Start([expected](store::ObjectStore& store) { return NewestCheckpoint(store, expected); });
 }
 
 Task StoredCheckpoints::LoadNewest(Slot after, std::optional<Checkpoint>& loaded) {
   Slot slot = 0;
-  co_await FindNewest(slot);
+  co_await FindNewest(after + 1, slot);
   if (slot <= after) co_return;
   const std::optional<std::string> bytes = co_await calls_.Get(NumberedKey(kCheckpointPrefix, slot));
   if (!bytes) co_return;
@@ -166,7 +183,7 @@ Task StoredCheckpoints::Load(Slot slot, const pb::Manifest& manifest, std::optio
   if (!blobs) {
     // Parts are deleted only once a newer checkpoint is whole.
     Slot newest = 0;
-    co_await FindNewest(newest);
+    co_await FindNewest(slot + 1, newest);
     if (newest > slot) co_return;
     throw Error(sqlstate::kCorrupt, "a part of {} is missing from the store", NumberedKey(kCheckpointPrefix, slot));
   }

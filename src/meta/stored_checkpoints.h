@@ -10,6 +10,9 @@
 
 namespace varve::meta {
 
+// Gives the last checkpoint's slot, or 0. A result below `expected` proves that the store has no such checkpoint.
+Slot NewestCheckpoint(store::ObjectStore& store, Slot expected);
+
 // Checkpoints as objects in the store: many small parts, then a manifest that makes them count. A few parts are in
 // flight at a time, so neither saving nor loading holds a second copy of the catalog.
 class StoredCheckpoints {
@@ -25,8 +28,8 @@ class StoredCheckpoints {
   // The same for a caller that keeps the manifest elsewhere.
   Task SaveParts(Checkpoint checkpoint, uint64_t writer, std::optional<pb::Manifest>& saved);
   Task Load(Slot slot, const pb::Manifest& manifest, std::optional<Checkpoint>& loaded);
-  // Raises `newest` to the last checkpoint's slot.
-  Task FindNewest(Slot& newest);
+  // Sets `newest` as NewestCheckpoint gives it.
+  Task FindNewest(Slot expected, Slot& newest);
   // Leaves `loaded` empty if there is none past `after`, or if a newer one replaced it meanwhile.
   Task LoadNewest(Slot after, std::optional<Checkpoint>& loaded);
   // A checkpoint of `slot` must have been saved.

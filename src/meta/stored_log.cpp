@@ -63,7 +63,8 @@ Task StoredLog::CheckEnd(Slot absent, bool& is_end) {
   std::vector<std::string> later;
   for (auto& listing : listings) later.append_range(co_await listing);
   Slot checkpoint = 0;
-  co_await checkpoints_.FindNewest(checkpoint);
+  // A checkpoint that this listing misses has a successor and a marker, which the caller or the next read finds.
+  co_await checkpoints_.FindNewest(/*expected=*/0, checkpoint);
   is_end = later.empty() && checkpoint < absent;
   if (is_end) co_return;
 
@@ -111,7 +112,7 @@ Task StoredLog::Propose(Slot number, std::function<std::string()> make_bytes) {
 
 Task StoredLog::SkipTruncatedSlots(Slot truncated) {
   Slot newest = 0;
-  co_await checkpoints_.FindNewest(newest);
+  co_await checkpoints_.FindNewest(truncated, newest);
   if (newest < truncated) {
     throw Error(sqlstate::kCorrupt,
                 "the store has {}, but no checkpoint in {} that covers it; put that back, or restore a backup",

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/take_reply.h"
 #include "meta/majority.h"
+#include "meta/stored_checkpoints.h"
 #include "net/caller.h"
 #include "store/outage.h"
 #include "store/write_guard.h"
@@ -97,12 +98,9 @@ void RequireHistory(store::ObjectStore& store, LogPosition position) {
   if (position.slot == 0) return;
   const std::optional<std::string> bytes = store.Get(NumberedKey(kSlotPrefix, position.slot));
   if (bytes && HashBytes(*bytes) == position.hash) return;
-  const std::vector<store::ObjectInfo> later =
-      store.List(std::string(kCheckpointPrefix), NumberedKey(kCheckpointPrefix, position.slot - 1), SIZE_MAX);
-  const auto newest = std::ranges::find_last_if(
-      later, [](const store::ObjectInfo& object) { return KeyNumber(kCheckpointPrefix, object.key) != 0; });
-  if (newest.empty()) throw HistoryIsGone(position.slot);
-  const std::string& key = newest.front().key;
+  const Slot newest = NewestCheckpoint(store, position.slot);
+  if (newest < position.slot) throw HistoryIsGone(position.slot);
+  const std::string key = NumberedKey(kCheckpointPrefix, newest);
   const std::optional<std::string> manifest = store.Get(key);
   if (!manifest) throw Error(sqlstate::kUnavailable, "{} has just been replaced", key);
   if (!Ancestry(Decoding(key, [&] { return DecodeManifest(*manifest); })).Includes(position)) {

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "meta/format.h"
+#include "meta/stored_checkpoints.h"
+#include "support/memory_store.h"
 #include "support/meta_cluster.h"
 #include "support/table_writes.h"
 
@@ -31,6 +33,30 @@ TEST(MetaCheckpoint, TheLogIsKeptUntilACheckpointCanBeReadBack) {
 
   EXPECT_TRUE(store->Get(NumberedKey(kSlotPrefix, 1)));
   EXPECT_TRUE(store->List(std::string(kCheckpointPrefix), "", 1).empty());
+}
+
+// As MinIO does, it reads a folder's names first and looks at each object later. A checkpoint is replaced in between.
+class ReplacedWhileListed : public testing::MemoryStore {
+ public:
+  std::vector<store::ObjectInfo> List(const std::string& prefix, const std::string& after, size_t limit) override {
+    if (prefix != kCheckpointPrefix || misses == 0) return MemoryStore::List(prefix, after, limit);
+    --misses;
+    Put(NumberedKey(kCheckpointPrefix, ++newest), "");
+    Put(NumberedKey(kMarkerPrefix, newest), EncodeMarker());
+    Delete({NumberedKey(kCheckpointPrefix, newest - 1)});
+    return {};
+  }
+
+  int misses = 0;
+  Slot newest = 0;
+};
+
+TEST(MetaCheckpoint, ListingsThatMissAReplacedOneProveNothing) {
+  ReplacedWhileListed store;
+  EXPECT_EQ(NewestCheckpoint(store, 1), 0);
+  store.misses = 5;
+  EXPECT_EQ(NewestCheckpoint(store, 1), 5);
+  EXPECT_EQ(NewestCheckpoint(store, 6), 5);
 }
 
 }  // namespace
