@@ -74,6 +74,8 @@ IndexNodePtr EditedSegment(const IndexNodePtr& segment, const EditFile& edit) {
                                      rows.size() == files.size() ? segment->block() : FileBlock());
 }
 
+uint64_t FilesUnder(const IndexNode& node) { return node.is_segment() ? node.size() : node.file_count(); }
+
 // What takes a node's place, with null for nothing. Empty if the node must be looked into.
 using Verdict = std::optional<IndexNodePtr>;
 
@@ -87,14 +89,23 @@ IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditFile
   const std::vector<IndexNodePtr> before = node->Children();
   std::vector<IndexNodePtr> children;
   std::vector<size_t> rows;
+  std::vector<size_t> thinned;  // These are places among `children`.
   for (size_t i = 0; i < before.size(); ++i) {
     IndexNodePtr child = Edited(before[i], judge, edit);
     if (!child) continue;
+    if (FilesUnder(*child) < FilesUnder(*before[i])) thinned.push_back(children.size());
     children.push_back(std::move(child));
     rows.push_back(i);
   }
   if (children == before) return node;
-  return rows.empty() ? nullptr : std::make_shared<IndexNode>(std::move(children), StatsOfRows(*node, rows));
+  if (rows.empty()) return nullptr;
+  StatsBlock stats = StatsOfRows(*node, rows);
+  if (!thinned.empty()) {
+    std::vector<StatsRow> summaries = stats.Unpack();
+    for (const size_t child : thinned) summaries[child] = children[child]->stats().Summarize();
+    stats = StatsBlock(summaries);
+  }
+  return std::make_shared<IndexNode>(std::move(children), std::move(stats));
 }
 
 struct Collection {
@@ -242,6 +253,13 @@ void FindOriginals(const IndexNode& node, const FileSelection& files, Originals&
   }
 }
 
+// A bound is a value of some row, so it must go with that row's file, or checkpoints would keep an erased value.
+StatsRow NarrowedTo(const IndexNode& files, const StatsRow& totals) {
+  StatsRow narrowed = files.stats().Summarize();
+  narrowed.Set(kLastColumn, totals.Find(kLastColumn));
+  return narrowed;
+}
+
 // Each node is followed by its children.
 void SaveNode(const IndexNode& node, pb::SavedIndex& saved, BlobNumbers& blobs) {
   const auto add = [&](auto... numbers) { (saved.add_nodes(numbers), ...); };
@@ -347,8 +365,8 @@ FileTally FileIndex::Adopt(const FileIndex& source, Version at, const FileSelect
   });
   if (!tree) return adopted;
 
-  Totals totals = totals_ ? *totals_ : *source.totals_;
-  totals.Include(*source.totals_);
+  Totals totals{NarrowedTo(*tree, source.totals_->stats), source.totals_->distinct};
+  if (totals_) totals.Include(*totals_);
   totals_ = std::make_shared<Totals>(std::move(totals));
   if (!root_) {
     root_ = tree;
@@ -400,11 +418,7 @@ void FileIndex::Collect(const KeptVersions& kept, Version end, Garbage& garbage)
   const auto left = root_ ? Collection{kept, end, garbage}.Survivors(*root_) : std::nullopt;
   if (!left) return;
   SetRoot(left->Seal());
-  // A bound is a value of some row, so it must go with that row's file, or checkpoints would keep an erased value.
-  if (!root_) return totals_.reset();
-  Totals totals{root_->stats().Summarize(), totals_->distinct};
-  totals.stats.Set(kLastColumn, Enclose(kLastColumn));
-  totals_ = std::make_shared<Totals>(std::move(totals));
+  totals_ = root_ ? std::make_shared<Totals>(NarrowedTo(*root_, totals_->stats), totals_->distinct) : nullptr;
 }
 
 void FileIndex::SetRoot(IndexEntries nodes) {

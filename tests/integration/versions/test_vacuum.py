@@ -3,8 +3,6 @@
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from http import HTTPStatus
-from urllib.error import HTTPError
 
 import psycopg
 import pytest
@@ -12,6 +10,7 @@ import pytest
 from tests.support.bucket import Bucket, is_stored
 from tests.support.cluster import wait_until
 from tests.support.sessions import answer, commit, sqlstate
+from tests.support.stored_texts import findings
 
 CLUSTER_OPTIONS = {"gc_interval": "1s"}
 CREATE = """CREATE TABLE customers WITH (retention = '2555d', auto_compact = false) AS
@@ -330,33 +329,43 @@ def test_refusals_expire_nothing(connect, db, statement, code):
     assert read(db, first) == [(7,)]
 
 
-def findings(store, prefix):
-    """Whether each object has the erased value, or None if it was deleted since the listing."""
-    for key in store.list(prefix):
-        try:
-            yield b"zz-erased-zz" in store.request("GET", key)
-        except HTTPError as error:
-            if error.code != HTTPStatus.NOT_FOUND:
-                raise
-            yield None
+ERASED = "zz-erased-zz"  # It is its column's greatest value, so the catalog has it as a bound.
 
 
-def test_the_expiry_outlasts_a_restart_and_the_value_leaves_the_store(make_cluster):
+@pytest.mark.parametrize(
+    "deletion",
+    [
+        ["DELETE FROM customers WHERE id = 101"],
+        ["DELETE FROM customers WHERE id = 101", "DROP TABLE customers", "UNDROP TABLE customers"],
+        [
+            "CREATE TABLE trial CLONE customers",
+            "DELETE FROM trial WHERE id = 101",
+            "CREATE OR REPLACE TABLE customers CLONE trial",
+            "DROP TABLE trial",
+            "VACUUM trial RETAIN 0 HOURS",
+        ],
+    ],
+    ids=["in place", "undropped", "on a clone"],
+)
+def test_the_expiry_outlasts_a_restart_and_the_value_leaves_the_store(make_cluster, deletion):
     cluster = make_cluster(workers=1, gc_interval="200ms")
     store = Bucket(cluster, "varve")
     with cluster.connect() as db:
-        first = commit(db, f"{CREATE}; INSERT INTO customers VALUES (101, 'zz-erased-zz')")
-        assert any(findings(store, "db/data/"))
+        db.execute(CREATE)
+        first = commit(db, f"INSERT INTO customers VALUES (101, '{ERASED}')")
+        assert any(findings(store, "db/data/", ERASED))
         db.execute("CREATE TABLE ticks (a int)")
-        db.execute("DELETE FROM customers WHERE id = 101")
+        for statement in deletion:
+            db.execute(statement)
         db.execute(ERASE)
-        wait_until(lambda: not any(findings(store, "db/data/")), "the collection")
+        db.execute("DELETE FROM sys.query_history WHERE contains(sql, %s)", [ERASED])
+        wait_until(lambda: not any(findings(store, "db/data/", ERASED)), "the collection")
         for _ in range(MOST_SLOTS_TO_A_CHECKPOINT // 128):
             for _ in range(128):
                 db.execute("COMMENT ON TABLE ticks IS 'a checkpoint follows enough commits'")
             # Collections fill the log too, so it may be truncated during every search. What a deleted object held can
             # only have moved to a newer checkpoint, so the parts are listed again, and each of those must be read.
-            if not any(findings(store, "")) and set(findings(store, "db/meta/parts/")) == {False}:
+            if not any(findings(store, "", ERASED)) and set(findings(store, "db/meta/parts/", ERASED)) == {False}:
                 break
         else:
             pytest.fail("the value stays in the log or the checkpoints")
