@@ -31,8 +31,7 @@ that had been deleted meanwhile. No query showed them, but the store had them un
 The first two were only reasoned. S3 and MinIO have such writes, and a coordinator tries them before its first save. The same reading found that a save which
 failed was passed over in silence, so that a deletion missed those statements. It now fails the read or the deletion.
 
-One rest cannot be closed. A coordinator that has dropped out may be dead or only paused, and nobody knows its unsaved statements. To wait for it could take for
-ever, and to store the deletion's condition for it would store the very value. It is a known issue.
+That left a coordinator that has dropped out, a wrong date and lost objects, which [the index of the history](query-history-index.md) deals with.
 
 Segments are filed under the hour in which their statements began, and not the time of the save. So a condition on `started_at` skips segments without
 trusting any clock, also for a statement that ran for a day.

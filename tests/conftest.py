@@ -8,12 +8,6 @@ from tests.support.cluster import Cluster
 open_clusters = []
 
 
-def new_cluster(**options):
-    """Many tests count the store's requests or objects, which the query history adds to by the clock. So it is off
-    unless a test asks for it. The programs of earlier releases lack the flag."""
-    return Cluster(**({} if options.get("binary") else {"query_history": "off"}) | options)
-
-
 @contextlib.contextmanager
 def reported(cluster):
     """While the cluster is open, a failing test shows the ends of its logs."""
@@ -28,7 +22,7 @@ def reported(cluster):
 @pytest.fixture(scope="module")
 def cluster(request):
     """One running cluster for a module's tests. The module's CLUSTER_OPTIONS, if any, are the flags of `varve up`."""
-    with reported(new_cluster(**getattr(request.module, "CLUSTER_OPTIONS", {}))) as shared:
+    with reported(Cluster(**getattr(request.module, "CLUSTER_OPTIONS", {}))) as shared:
         yield shared.up()
 
 
@@ -53,7 +47,7 @@ def make_cluster():
     with contextlib.ExitStack() as stack:
 
         def make(*, start=True, **options):
-            made = stack.enter_context(reported(new_cluster(**options)))
+            made = stack.enter_context(reported(Cluster(**options)))
             return made.up() if start else made
 
         yield make

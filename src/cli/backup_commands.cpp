@@ -58,7 +58,8 @@ void AddBackup(CLI::App& program) {
     const cluster::ClusterOptions options =
         arguments->dir.empty() ? arguments->cluster : cluster::LocalCluster(cluster::Site(arguments->dir)).Options();
     const auto database = cluster::OpenStore(options);
-    meta::Client client({"backup", options.replicas, cluster::ReadClusterSecret(options.secret_file)}, database);
+    meta::Client client({meta::kBackupHolder, options.replicas, cluster::ReadClusterSecret(options.secret_file)},
+                        database);
     Report(meta::BackUp(client, *database, *arguments->backup.OpenBackup(options)));
   });
 }

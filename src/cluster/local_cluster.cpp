@@ -97,7 +97,8 @@ void StopNodes(const Site& site, std::set<std::string> names) {
   // Each role needs those after it to end in good order. A node's name starts with its role.
   for (const char* role : {"coordinator", "worker", "meta", "store"}) {
     auto of_role = names | std::views::filter([role](const std::string& name) { return name.starts_with(role); });
-    site.Terminate({std::from_range, of_role}, kStopGrace);
+    // Once its clients are cut off, a coordinator still has their statements to save and its lease to close.
+    site.Terminate({std::from_range, of_role}, kStopGrace, std::string_view(role) == "coordinator" ? kStopGrace : 0s);
   }
 }
 

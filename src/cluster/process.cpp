@@ -140,7 +140,8 @@ void EndWithin(Duration limit, int status) {
 }
 
 StopSignal::StopSignal() {
-  const sigset_t signals = StopSignals();
+  sigset_t signals = StopSignals();
+  sigaddset(&signals, SIGUSR1);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
@@ -159,6 +160,12 @@ bool StopSignal::WaitFor(Duration timeout) {
 void StopSignal::Wait() {
   while (!WaitFor(1h)) {
   }
+}
+
+bool StopSignal::IsHurried() {
+  const sigset_t hurry = SignalSet({SIGUSR1});
+  const timespec at_once{};
+  return sigtimedwait(&hurry, nullptr, &at_once) > 0;
 }
 
 void StopSignal::Raise() { kill(getpid(), SIGTERM); }

@@ -53,6 +53,8 @@ class StopSignal {
   void Wait();
   // From any thread.
   static void Raise();
+  // Takes a SIGUSR1, if one has come. It asks a process that stops to wait no longer for its clients.
+  static bool IsHurried();
 
  private:
   bool received_ = false;

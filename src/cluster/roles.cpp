@@ -191,7 +191,7 @@ void Run(CoordinatorRole role) {
   coordinator::Node node(options, OpenStore(role.cluster));
   const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(options.sql_listen);
-  node.Drain(options.drain_limit);
+  node.Drain(options.drain_limit, StopSignal::IsHurried);
 }
 
 void Run(WorkerRole role) {

@@ -60,18 +60,19 @@ void Site::Signal(const std::string& name, int signal) const {
   if (const auto holder = FindHolder(LockOf(name))) kill(holder->pid, signal);
 }
 
-void Site::Terminate(const std::vector<std::string>& names, Duration grace) const {
+void Site::Terminate(const std::vector<std::string>& names, Duration grace, Duration grace_when_hurried) const {
   for (const std::string& name : names) {
     Signal(name, SIGTERM);
     Signal(name, SIGCONT);
   }
-  const Instant kill_at = Now() + grace;
+  const Instant hurry_at = Now() + grace;
+  const Instant kill_at = hurry_at + grace_when_hurried;
   for (std::vector<std::string> left = names;; std::this_thread::sleep_for(kPollPeriod)) {
     std::erase_if(left, [this](const std::string& name) { return !IsHeld(name); });
     if (left.empty()) return;
     if (Now() > kill_at + kKillLimit) throw Error(sqlstate::kIoError, "{} does not end, even when killed", left[0]);
-    if (Now() < kill_at) continue;
-    for (const std::string& name : left) Signal(name, SIGKILL);
+    if (Now() < hurry_at) continue;
+    for (const std::string& name : left) Signal(name, Now() < kill_at ? SIGUSR1 : SIGKILL);
   }
 }
 

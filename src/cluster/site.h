@@ -45,7 +45,8 @@ class Site {
   std::string LastWords(const std::string& name) const;
   void Signal(const std::string& name, int signal) const;
   // Asks the nodes to end, even paused ones, kills those left after `grace`, and waits until all are gone.
-  void Terminate(const std::vector<std::string>& names, Duration grace) const;
+  // With `grace_when_hurried`, they get SIGUSR1 after `grace`, and are killed only that much later.
+  void Terminate(const std::vector<std::string>& names, Duration grace, Duration grace_when_hurried = 0s) const;
 
   // A barred node does not start.
   void Bar(const std::string& name) const;

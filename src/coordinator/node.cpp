@@ -4,8 +4,8 @@
 
 #include "base/thread_pool.h"
 #include "coordinator/compaction/compactor.h"
-#include "coordinator/database_namer.h"
 #include "coordinator/dispatch/deletion_news.h"
+#include "coordinator/own_database.h"
 #include "coordinator/scratch_watch.h"
 #include "coordinator/services/retired_files.h"
 #include "coordinator/session/session.h"
@@ -18,7 +18,6 @@
 #include "pgwire/server.h"
 #include "placement/cut_off.h"
 #include "placement/new_member.h"
-#include "store/database_id.h"
 #include "store/store_watch.h"
 #include "worker/handover/owner_warmer.h"
 
@@ -28,6 +27,8 @@ namespace {
 
 constexpr Duration kLongestWaitForPrefix = 2s;
 constexpr Duration kHealthPatience = 900ms;
+// A stop may take 5 s beyond the drain, of which closing the lease needs one.
+constexpr Duration kLastSaveAfterDrain = 3s;
 constexpr size_t kThreadsPerReserved = 8;
 constexpr int64_t kSamplesOfLastingCut = placement::kLastingCut / schedule::kSamplePeriod;
 constexpr double kOwnPartOfCores = 0.5;  // Workers may share its host.
@@ -40,6 +41,11 @@ std::shared_ptr<const pgwire::TlsIdentity> TlsFor(const NodeOptions& options) {
   if (!options.tls_key.empty())
     return std::make_shared<pgwire::TlsIdentity>(options.tls_certificate_file, options.tls_key);
   return options.sql_listen.IsLoopback() ? nullptr : std::make_shared<pgwire::TlsIdentity>();
+}
+
+CopyLocations WithStore(CopyLocations locations, std::shared_ptr<store::ObjectStore> store) {
+  locations.database_store = std::move(store);
+  return locations;
 }
 
 }  // namespace
@@ -58,9 +64,9 @@ struct Node::State : pgwire::Backend {
                store),
         dispatcher(loop, options.secret, &spool_folders, options.memory_bytes / 8),
         history(options.dir),
-        // A store that was emptied for a restore must stay so.
-        archive(store, {options.name, options.query_history,
-                        [this, store] { return !meta.IsStoreFull() && store::HasDatabaseId(*store); }}),
+        database(meta, store, std::bind_front(&QueryHistory::SetDatabase, &history)),
+        archive(database.store(), {options.name, options.query_history, [this] { return meta.standing(); },
+                                   [this] { database.AwaitProof(); }}),
         queries(admission,
                 {StatementThreads(options.memory_bytes) / kThreadsPerReserved * (kThreadsPerReserved - 1),
                  options.memory_bytes / 4, kOwnPartOfCores * static_cast<double>(UsableCpus())},
@@ -82,9 +88,9 @@ struct Node::State : pgwire::Backend {
                  spool_folders,
                  export_sweeper,
                  upkeep,
-                 options.copy_locations,
+                 WithStore(options.copy_locations, database.store()),
                  [this] { return SendsClientsAway(); }},
-        upkeep(services, store),
+        upkeep(services, database.store()),
         store_watch(store) {}
 
   // Sessions end first, since their scans need the loop.
@@ -94,7 +100,6 @@ struct Node::State : pgwire::Backend {
     compactor.reset();
     upkeep.Stop();
     checksum_recorder.reset();
-    namer = {};
     loop.Stop();
     queries.Sweep();
   }
@@ -179,7 +184,6 @@ struct Node::State : pgwire::Backend {
   const std::filesystem::path scratch;
   ScratchWatch disk{scratch.parent_path()};
   ScratchPool spool_folders{scratch / "copy"};
-  ExportSweeper export_sweeper;
   const std::string verifier;
   Admission admission;
   net::EventLoop loop;
@@ -190,6 +194,8 @@ struct Node::State : pgwire::Backend {
   load::Loader loader;
   Dispatcher dispatcher;
   QueryHistory history;
+  OwnDatabase database;
+  ExportSweeper export_sweeper;
   QueryArchive archive;
   QueryLog queries;
   ClusterView cluster;
@@ -215,7 +221,6 @@ struct Node::State : pgwire::Backend {
   std::optional<placement::DirectoryClient> directory;
   std::optional<Compactor> compactor;
   std::optional<ChecksumRecorder> checksum_recorder;
-  std::jthread namer;
   std::optional<pgwire::Server> clients;
 };
 
@@ -242,8 +247,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.file_names.Serve(*state.server, state.self.address());
   state.compactor.emplace(state.services, options.name, std::bind_front(&Upkeep::HurryOf, &state.upkeep));
   state.upkeep.Start();
-  state.checksum_recorder.emplace(state.meta, store);
-  state.namer = NameDatabase(state.meta, store, std::bind_front(&QueryHistory::SetDatabase, &state.history));
+  state.checksum_recorder.emplace(state.meta, state.database.store());
   std::packaged_task<void()> announce([&state] { state.AnnounceIfChanged(); });
   std::future<void> announced = announce.get_future();
   state.loop.Post(std::move(announce));
@@ -288,9 +292,10 @@ std::string Node::Trouble() {
   }
 }
 
-void Node::Drain(Duration patience) {
+void Node::Drain(Duration patience, const std::function<bool()>& is_cut_short) {
   state_->draining = true;
-  state_->clients->Drain(patience);
+  state_->archive.BeginStop(Now() + patience + kLastSaveAfterDrain);
+  state_->clients->Drain(patience, is_cut_short);
 }
 
 }  // namespace varve::coordinator

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -40,8 +41,9 @@ class Node {
 
   // Why it cannot answer queries now; empty if it can. May block for a second.
   std::string Trouble();
-  // Takes no new work, and gives running statements and transactions up to `patience`.
-  void Drain(Duration patience);
+  // Takes no new work, and gives running statements and transactions up to `patience`. The destructor may use what
+  // they leave of it to save the query history.
+  void Drain(Duration patience, const std::function<bool()>& is_cut_short);
 
  private:
   struct State;

@@ -8,6 +8,7 @@
 #include "base/crypto.h"
 #include "base/memory/tally.h"
 #include "catalog/state/memory_room.h"
+#include "catalog/state/state.h"
 #include "meta/driver.h"
 #include "meta/follower.h"
 #include "meta/room/full_store.h"
@@ -128,6 +129,8 @@ struct Client::State final : OwnLoop, Driver {
   void AfterInput() override {
     cut_off = follower.IsOutOfReach();
     room = follower.room();
+    first_lease = follower.first_lease();
+    lease = follower.lease();
     awaits_slow_store = follower.AwaitsSlowStore();
     is_busy_with_store = follower.IsReadingStore() || witnesses.IsLooking();
   }
@@ -143,7 +146,8 @@ struct Client::State final : OwnLoop, Driver {
   Reply<Value> Ask(Request request) {
     Reply<Value> reply;
     auto done = [this, deliver = reply.callback()](std::expected<Value, Error> result) mutable {
-      if (!result) AfterInput();  // Whoever gets the error may ask at once.
+      // Whoever gets an error, or the first result under a lease, may ask about those at once.
+      if (!result || lease != follower.lease()) AfterInput();
       deliver(std::move(result));
     };
     Post([request = std::move(request), done = std::move(done)](Clocks clocks) mutable {
@@ -213,6 +217,8 @@ struct Client::State final : OwnLoop, Driver {
   std::vector<std::unique_ptr<net::Peer>> peers;
   std::atomic<bool> cut_off = false;
   std::atomic<Room> room = Room::kEnough;
+  std::atomic<catalog::LeaseId> first_lease = 0;
+  std::atomic<catalog::LeaseId> lease = 0;
   std::atomic<bool> awaits_slow_store = false;
   std::atomic<bool> is_busy_with_store = false;
   Cancellation failure;  // Why the follower stopped, for other threads.
@@ -288,6 +294,23 @@ bool Client::IsCutOff() const { return state_->cut_off; }
 bool Client::IsBusyWithStore() const { return state_->is_busy_with_store; }
 
 bool Client::IsStoreFull() const { return state_->room != Room::kEnough; }
+
+void Client::ThrowIfFailed() const { state_->failure.ThrowIfCanceled(); }
+
+Standing Client::standing() const {
+  Standing standing{.first_lease = state_->first_lease, .lease = state_->lease, .is_store_full = IsStoreFull()};
+  state_->registry.Inspect([&](const catalog::Catalog& now) {
+    standing.clock = now.state().timeline.clock();
+    standing.round_period = Duration(now.settings().round_period_us());
+  });
+  return standing;
+}
+
+catalog::pb::SavedLeases Client::Leases() const {
+  catalog::pb::SavedLeases leases;
+  state_->registry.Inspect([&](const catalog::Catalog& now) { now.state().leases.Save(leases); });
+  return leases;
+}
 
 catalog::Catalog Client::CopyCatalog() const { return state_->registry.Copy(); }
 

@@ -8,13 +8,18 @@
 #include <vector>
 
 #include "base/cancel.h"
+#include "catalog/checkpoint.pb.h"
 #include "catalog/snapshot.h"
 #include "catalog/state/pin_registry.h"
 #include "meta/committed.h"
+#include "meta/standing.h"
 #include "net/address.h"
 #include "store/object_store.h"
 
 namespace varve::meta {
+
+// A backup holds its lease under this name. Every other lease has the name of a coordinator.
+inline constexpr const char* kBackupHolder = "backup";
 
 struct ClientOptions {
   std::string name;
@@ -67,6 +72,12 @@ class Client {
 
   // If so, the room that is left is the log's alone.
   bool IsStoreFull() const;
+
+  // Throws why it has stopped following the log, if it has.
+  void ThrowIfFailed() const;
+  Standing standing() const;
+  // These are the open leases and the last one's number, as far as this process has applied the log.
+  catalog::pb::SavedLeases Leases() const;
 
   // As far as this process has applied the log, which a majority has.
   catalog::Catalog CopyCatalog() const;

@@ -300,6 +300,7 @@ void Follower::TendLease() {
       if (!outcome) return;
       if (!outcome->error_code().empty()) throw Error(outcome->error_code(), "{}", outcome->error_message());
       lease_ = outcome->lease();
+      if (first_lease_ == 0) first_lease_ = lease_;
       next_file_number_ = catalog::FirstFileNumber(MixBits(config_.seed + lease_));
       hold_due_ = true;  // It pins again what the running queries read.
       submissions_.SendAgainSoon();

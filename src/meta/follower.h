@@ -63,6 +63,8 @@ class Follower final : public Node {
   bool AwaitsSlowStore() const;
   bool IsReadingStore() const { return reader_.running(); }
   Room room() const { return room_; }
+  catalog::LeaseId lease() const { return lease_; }
+  catalog::LeaseId first_lease() const { return first_lease_; }
 
  private:
   struct WaitingRead {
@@ -124,6 +126,7 @@ class Follower final : public Node {
   std::map<Instant, uint64_t> recent_rounds_;  // The last that had begun at each recent tick.
 
   catalog::LeaseId lease_ = 0;  // 0 while none is open.
+  catalog::LeaseId first_lease_ = 0;
   uint64_t leases_lost_ = 0;
   uint64_t next_file_number_ = 0;
   std::set<catalog::FileId> uncommitted_files_;

@@ -174,14 +174,14 @@ Server::Server(ServerOptions options, Backend& backend)
 
 Server::~Server() = default;
 
-void Server::Drain(Duration patience) {
+void Server::Drain(Duration patience, const std::function<bool()>& is_cut_short) {
   {
     const std::lock_guard lock(state_->mutex);
     state_->listener.Stop();
   }
   for (const auto& connection : state_->All()) connection->Drain();
   const Instant deadline = Now() + patience;
-  while (!state_->All().empty() && Now() < deadline) std::this_thread::sleep_for(kDrainPoll);
+  while (!state_->All().empty() && Now() < deadline && !is_cut_short()) std::this_thread::sleep_for(kDrainPoll);
 }
 
 const net::Address& Server::address() const { return state_->listener.address(); }

@@ -37,7 +37,7 @@ class Server {
   ~Server();
 
   // Stops listening, and closes each connection once it is between transactions. Waits at most `patience` for that.
-  void Drain(Duration patience);
+  void Drain(Duration patience, const std::function<bool()>& is_cut_short = [] { return false; });
 
   const net::Address& address() const;
   // Whether it names a connection of this server. Thread-safe, and does not block.

@@ -35,8 +35,10 @@ bool Answers(ObjectStore& store) try {
 }
 
 std::string CachedDatabase::Adopt(ObjectStore& store) {
+  std::string id = DatabaseId(store);
   const std::lock_guard lock(mutex_);
-  return id_ = DatabaseId(store);
+  if (id_.empty()) id_ = std::move(id);
+  return id_;
 }
 
 void CachedDatabase::RequireIn(ObjectStore& store) {

@@ -18,7 +18,7 @@ bool Answers(ObjectStore& store);
 // The database that a process keeps data of. Thread-safe.
 class CachedDatabase {
  public:
-  // Gives DatabaseId, and remembers it.
+  // Gives the DatabaseId that the first call has found.
   std::string Adopt(ObjectStore& store);
   // Throws XX001 if the store no longer has the one that was adopted.
   void RequireIn(ObjectStore& store);

@@ -1,18 +1,19 @@
 #include "worker/hot_notes.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <map>
 #include <ranges>
 #include <set>
 
+#include "base/error.h"
 #include "base/hash.h"
 #include "base/in_parallel.h"
 #include "base/time.h"
 #include "meta/room/full_store.h"
 #include "scan/heat_map.h"
-#include "store/database_id.h"
 
 namespace varve::worker {
 namespace {
@@ -47,8 +48,7 @@ void HotNotes::Write(const std::string& worker, std::vector<HotFile> files) cons
   note.set_written_at_us(WallNow().time_since_epoch().count());
   for (HotFile& file : files) *note.add_files() = std::move(file);
   const std::string content = note.SerializeAsString();
-  // A store that was emptied for a restore must stay so.
-  if (store::HasDatabaseId(store_)) store_.Put(FolderOf(warehouse_) + Digest(worker), Digest(content) + content);
+  store_.Put(FolderOf(warehouse_) + Digest(worker), Digest(content) + content);
 }
 
 std::vector<HotFile> HotNotes::Read(const Filter& wanted) const {
@@ -78,7 +78,11 @@ std::vector<HotFile> HotNotes::Read(const Filter& wanted) const {
     for (const HotFile& part : note.files())
       scan::MergeHeat(part, merged.try_emplace({part.file().id(), part.placement_key()}, part).first->second);
   }
-  if (!outdated.empty()) store_.Delete(outdated);
+  try {
+    if (!outdated.empty()) store_.Delete(outdated);
+  } catch (const Error& error) {
+    spdlog::debug("outdated notes stay for now: {}", error.what());
+  }
   auto files = std::ranges::to<std::vector>(merged | std::views::values | std::views::as_rvalue);
   std::ranges::sort(files, std::greater(), scan::ReadsPerByte);
   return files;

@@ -9,6 +9,7 @@
 #include "placement/directory_client.h"
 #include "placement/new_member.h"
 #include "store/database_id.h"
+#include "store/guarded_store.h"
 #include "worker/cache_audit.h"
 #include "worker/cache_keeper.h"
 #include "worker/disk_watch.h"
@@ -48,7 +49,8 @@ exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::Obj
 // All that needs to know which database the cache belongs to.
 struct Work {
   Work(const NodeOptions& options, std::string database, const std::shared_ptr<store::ObjectStore>& store,
-       net::EventLoop& loop, net::Server& server, Neighbours& neighbours, OwnerWarmer& owners)
+       store::ObjectStore& guarded_store, net::EventLoop& loop, net::Server& server, Neighbours& neighbours,
+       OwnerWarmer& owners)
       : memory(options.memory_bytes, options.threads),
         caller(options.secret),
         peers(caller, neighbours,
@@ -72,7 +74,7 @@ struct Work {
                  reader),
         preparer(executor.residence(), peers, options.threads, options.cache_bytes),
         warmer(shelf, neighbours, caller, preparer, executor.residence().heat(),
-               {*store, std::move(database), options.warehouse}, options.threads),
+               {guarded_store, std::move(database), options.warehouse}, options.threads),
         shuffles(server, options.secret, {options.dir / "scratch" / "shuffle", memory.shuffles}, memory.partition),
         scans(loop, server, executor, peers, shuffles, warmer, *store, options.threads,
               memory.chunks / schedule::kCopyMemoryDivisor),
@@ -123,7 +125,8 @@ bool Persist(std::string_view what, const std::stop_token& stop, const std::func
 
 struct Node::State {
   State(const NodeOptions& options, std::shared_ptr<store::ObjectStore> store)
-      : server(std::in_place, loop, options.listen, options.secret),
+      : guarded_store(store::Guarded(store, [this, store] { RequireOwn(*store); })),
+        server(std::in_place, loop, options.listen, options.secret),
         neighbours(options.name, options.warehouse),
         owners(options.secret),
         directory(loop, options.replicas, options.secret,
@@ -149,6 +152,11 @@ struct Node::State {
     server.reset();
   }
 
+  void RequireOwn(store::ObjectStore& store) {
+    if (!has_roster) throw Error(sqlstate::kUnavailable, "no replica has vouched for this worker's store yet");
+    database.RequireIn(store);
+  }
+
   void Announce(placement::pb::Member::State state) {
     self.set_state(announced = state);
     directory.Announce(self);
@@ -156,6 +164,7 @@ struct Node::State {
 
   store::CachedDatabase database;
   std::atomic<bool> has_roster = false;  // Which only a replica with this node's store sends.
+  const std::shared_ptr<store::ObjectStore> guarded_store;
   net::EventLoop loop;
   std::optional<net::Server> server;
   Neighbours neighbours;
@@ -181,7 +190,8 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
       std::string database;
       if (!Persist<Error>("the store", stop, [&] { database = state.database.Adopt(*store); })) return;
       const auto set_up = [&] {
-        state.work.emplace(options, database, store, state.loop, *state.server, state.neighbours, state.owners);
+        state.work.emplace(options, database, store, *state.guarded_store, state.loop, *state.server, state.neighbours,
+                           state.owners);
       };
       // It makes its folders before it serves anything, so it can begin again.
       if (!Persist<std::filesystem::filesystem_error>("the disk", stop, set_up)) return;

@@ -82,6 +82,7 @@ struct CopyLocations {
   Location database;  // Never readable, even inside an allowed folder: its files hold dropped and expired rows.
   std::function<std::shared_ptr<store::ObjectStore>(const std::string& bucket)> open_bucket;
   std::optional<Grants> grants;
+  std::shared_ptr<store::ObjectStore> database_store;  // It is that of OwnDatabase.
 };
 
 }  // namespace varve::coordinator

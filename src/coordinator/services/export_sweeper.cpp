@@ -38,17 +38,13 @@ void DeleteIfThere(ExportRemains& remains, const std::vector<std::string>& keys)
 }  // namespace
 
 FolderRest::FolderRest(const CopyLocations& locations, const Location& folder)
-    : bucket_(locations.open_bucket(locations.database.bucket)), folder_(folder.ToString()) {
-  const std::string& database = locations.database.key;
-  key_ = fmt::format("{}{}meta/exports/{}", database, database.empty() || database.ends_with('/') ? "" : "/",
-                     Hex(Sha256(folder_)));
-}
+    : store_(locations.database_store), folder_(folder.ToString()), key_("meta/exports/" + Hex(Sha256(folder_))) {}
 
-void FolderRest::Begin() const { bucket_->Put(key_, std::to_string(SecondsNow() + kSignatureLife.count())); }
+void FolderRest::Begin() const { store_->Put(key_, std::to_string(SecondsNow() + kSignatureLife.count())); }
 
 void FolderRest::RequireOver() const {
   int64_t end = 0;
-  if (!absl::SimpleAtoi(bucket_->Get(key_).value_or(""), &end) || end <= SecondsNow()) return;
+  if (!absl::SimpleAtoi(store_->Get(key_).value_or(""), &end) || end <= SecondsNow()) return;
   throw Error("58P02",
               "{} is in use for {} s more, since a failed export's delete may still reach it; choose a new name",
               folder_, end - SecondsNow());

@@ -26,7 +26,7 @@ class FolderRest {
   void RequireOver() const;
 
  private:
-  std::shared_ptr<store::ObjectStore> bucket_;
+  std::shared_ptr<store::ObjectStore> store_;
   std::string folder_;
   std::string key_;
 };

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "coordinator/erase/report.h"
+#include "coordinator/session/recorded_text.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/upkeep/upkeep.h"
@@ -166,7 +167,8 @@ Outcome Session::Execute(Call call) {
 
 Outcome Session::ExecuteWithinLimits(Call call) {
   const sql::Statement& statement = call.statement;
-  call.run = NewRun(statement.text);
+  const std::optional<std::string> hidden = TextWithoutSecret(statement, settings());
+  call.run = NewRun(hidden ? *hidden : statement.text);
   TimeBudget budget{settings().statement_timeout()};
   const Duration waited = std::exchange(wait_for_thread_, 0s);
   call.run->NoteWaitForThread(waited);

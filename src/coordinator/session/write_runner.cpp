@@ -6,6 +6,7 @@
 #include "coordinator/compaction/optimize.h"
 #include "coordinator/erase/vacuum.h"
 #include "coordinator/services/warehouse_exchange.h"
+#include "coordinator/session/recorded_text.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/system/query_tables.h"
 #include "coordinator/upkeep/upkeep.h"
@@ -82,7 +83,7 @@ std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool
   const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
   Transaction& work = state_.OpenWork(*sent.run, scope);
   transaction.writes().has_begun = true;
-  work.set_statement(sent.statement.text);
+  work.set_statement(TextOfCommit(sent.statement, state_.settings()));
   work.set_search_path(state_.SearchPath());
   const std::optional<sql::Statement> temporary = MadeTemporaryByPath(sent.statement, work);
   const Call call{temporary ? *temporary : sent.statement, sent.parameters, sent.copy, sent.last, sent.run};
@@ -308,9 +309,10 @@ uint64_t WriteRunner::DeleteHistory(const sql::DeleteHistory& removal, const Cal
   RefuseInsideTransaction("DELETE FROM sys.query_history");
   sql::StatementContext context = state_.Context(call.run);
   catalog::Rights(context.snapshot->users(), state_.user()).RequireAdmin("delete from the query history");
-  services_.cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kFail);
+  if (services_.archive.is_on())
+    services_.archive.PrepareDeletion(services_.cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kFail));
   const auto statements = services_.engine.Execute(removal.statements, call.parameters, std::move(context));
-  return DeleteFromArchive(services_.archive, *statements);
+  return DeleteFromArchive(services_.archive, services_.cluster, *statements);
 }
 
 catalog::Version WriteRunner::Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run) {

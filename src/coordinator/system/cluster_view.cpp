@@ -1,5 +1,7 @@
 #include "coordinator/system/cluster_view.h"
 
+#include <absl/strings/str_split.h>
+
 #include <map>
 #include <ranges>
 #include <thread>
@@ -16,6 +18,7 @@ namespace {
 using placement::pb::Member;
 
 constexpr const char* kActivityService = "activity";
+constexpr const char* kHistoryTopic = "query_history";
 constexpr Duration kLongestSilence = 8s;
 constexpr Duration kLongestReport = 1min;
 constexpr Duration kPauseBetweenCalls = 50ms;
@@ -45,7 +48,7 @@ ClusterView::ClusterView(std::string name, const std::string& secret, QueryLog& 
 
 void ClusterView::Serve(net::Server& server) {
   server.ServeCalls(kActivityService,
-                    [this](const std::string& topic) { return OwnActivity(topic).SerializeAsString(); });
+                    [this](const std::string& request) { return OwnActivity(request).SerializeAsString(); });
 }
 
 void ClusterView::OnRoster(std::shared_ptr<const placement::Roster> roster) {
@@ -72,18 +75,22 @@ std::vector<ClusterView::WorkerInfo> ClusterView::Workers() {
   return workers;
 }
 
-pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
+pb::Activity ClusterView::OwnActivity(const std::string& request) const {
+  const auto [topic, forgotten] =
+      std::pair<std::string_view, std::string_view>(absl::StrSplit(request, absl::MaxSplits('\n', 1)));
+  if (!forgotten.empty()) log_.Forget(absl::StrSplit(forgotten, '\n'));
   pb::Activity activity;
   activity.set_coordinator(name_);
   if (topic == "queries") {
     log_.Report(activity);
     return activity;
   }
-  if (topic == "query_history") {
+  if (topic == kHistoryTopic) {
     if (const std::optional<Error> error = log_.SaveEnded()) {
       activity.set_unsaved_because(error->what());
       activity.set_is_store_full(store::IsFull(*error));
     }
+    activity.set_writer(meta_.standing().first_lease);
     return activity;
   }
   for (const meta::PinInfo& pin : meta_.Pins()) {
@@ -94,14 +101,19 @@ pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
   return activity;
 }
 
-void ClusterView::SaveQueryHistory(IfStoreIsFull if_full) {
-  for (const pb::Activity& activity : AskCoordinators("query_history")) {
+void ClusterView::ForgetQueries(const QueryIds& ids) { AskCoordinators(kHistoryTopic, ids); }
+
+RollCall ClusterView::SaveQueryHistory(IfStoreIsFull if_full) {
+  RollCall call{.last_lease = meta_.Leases().last_id()};
+  for (const pb::Activity& activity : AskCoordinators(kHistoryTopic)) {
     CancelScope::ThrowIfCanceled();
+    call.present.insert(activity.writer());
     if (activity.unsaved_because().empty() || (activity.is_store_full() && if_full == IfStoreIsFull::kGoOn)) continue;
     if (activity.is_store_full()) throw store::Full(", so it lacks the latest statements of the query history");
     throw Error(sqlstate::kUnavailable, "sys.query_history would be incomplete: the coordinator {} cannot save: {}",
                 activity.coordinator(), activity.unsaved_because());
   }
+  return call;
 }
 
 std::vector<std::future<std::string>> ClusterView::CallCoordinators(const std::string& service,
@@ -115,8 +127,22 @@ std::vector<std::future<std::string>> ClusterView::CallCoordinators(const std::s
   return calls;
 }
 
-std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic) {
-  std::vector<pb::Activity> activities = {OwnActivity(topic)};
+std::set<std::string> ClusterView::NamesToAsk(const std::string& topic) const {
+  std::set<std::string> names;
+  for (const auto known = roster(); const Member& member : known->members) {
+    if (member.role() == Member::COORDINATOR) names.insert(member.name());
+  }
+  if (topic != kHistoryTopic) return names;
+  for (const auto leases = meta_.Leases(); const auto& lease : leases.open()) {
+    if (lease.opened().holder() != meta::kBackupHolder) names.insert(lease.opened().holder());
+  }
+  return names;
+}
+
+std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic, const QueryIds& forgotten) {
+  std::string request = topic;
+  for (const std::string& id : forgotten) request.append("\n").append(id);
+  std::vector<pb::Activity> activities = {OwnActivity(request)};
   const auto has_answered = [&](const std::string& name) {
     return std::ranges::contains(activities, name, &pb::Activity::coordinator);
   };
@@ -129,7 +155,8 @@ std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic)
   for (Duration patience = kLongestReport;; patience = deadline - Now()) {
     std::map<std::string, std::future<std::string>> calls;
     for (const auto asked = roster(); const Member& member : asked->members | std::views::filter(is_missing))
-      calls[member.address()] = caller_.Call(net::Address::Parse(member.address()), kActivityService, topic, patience);
+      calls[member.address()] =
+          caller_.Call(net::Address::Parse(member.address()), kActivityService, request, patience);
     for (auto& [address, call] : calls) {
       // Asking again would only make a busy one start over, so a call is given up only if its node leaves.
       const auto is_member = [&] { return std::ranges::contains(roster()->members, address, &Member::address); };
@@ -137,13 +164,14 @@ std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic)
       auto activity = Await<pb::Activity>(call);
       if (activity && !has_answered(activity->coordinator())) activities.push_back(std::move(*activity));
     }
-    const auto known = roster();
-    const auto missing = std::ranges::find_if(known->members, is_missing);
-    if (missing == known->members.end()) return activities;
+    const std::set<std::string> names = NamesToAsk(topic);
+    const auto missing = std::ranges::find_if_not(names, has_answered);
+    if (missing == names.end()) return activities;
     if (Now() >= deadline) {
-      throw Error(sqlstate::kUnavailable, "sys.{} would be incomplete: the coordinator {} does not answer", topic,
-                  missing->name());
+      throw Error(sqlstate::kUnavailable, "sys.{} would be incomplete: the coordinator {} does not answer{}", topic,
+                  *missing, topic == kHistoryTopic ? "; start it again, or wait for its --lease-timeout" : "");
     }
+    CancelScope::ThrowIfCanceled();
     std::this_thread::sleep_for(kPauseBetweenCalls);
   }
 }

@@ -3,9 +3,11 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "coordinator/system/history_index.h"
 #include "coordinator/system/query_log.h"
 #include "meta/client.h"
 #include "net/caller.h"
@@ -41,13 +43,18 @@ class ClusterView {
   // Of every coordinator in the roster. Throws 57P03 if one stays there and is silent, or is busy for a minute.
   std::vector<pb::Activity> Queries() { return AskCoordinators("queries"); }
   std::vector<pb::Activity> Pins() { return AskCoordinators("pins"); }
-  // Has each coordinator put its ended statements into the store. It throws as those two do, and if one cannot.
+  // Has each coordinator put its ended statements into the store. It throws as those two do, and if one cannot. It
+  // also asks for each that has left the roster, until its lease is closed or another has taken its name.
   enum class IfStoreIsFull : uint8_t { kGoOn, kFail };
-  void SaveQueryHistory(IfStoreIsFull if_full);
+  RollCall SaveQueryHistory(IfStoreIsFull if_full);
+  // Takes ended statements out of each coordinator's sys.queries, and out of its folder.
+  void ForgetQueries(const QueryIds& ids);
 
  private:
-  pb::Activity OwnActivity(const std::string& topic) const;
-  std::vector<pb::Activity> AskCoordinators(const std::string& topic);
+  // A request has a line with its topic, and one for each statement that is to be forgotten.
+  pb::Activity OwnActivity(const std::string& request) const;
+  std::vector<pb::Activity> AskCoordinators(const std::string& topic, const QueryIds& forgotten = {});
+  std::set<std::string> NamesToAsk(const std::string& topic) const;
 
   const std::string name_;
   QueryLog& log_;

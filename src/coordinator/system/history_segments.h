@@ -4,47 +4,42 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <vector>
 
-#include "base/time.h"
-#include "coordinator/system/activity.pb.h"
+#include "coordinator/system/history_index.h"
 #include "store/object_store.h"
 
 namespace varve::coordinator {
 
-// The stored records of ended statements. They lie beside the catalog, so that saving them makes no version.
+// The objects of the query history: its segments, and their index. They lie beside the catalog, so that saving them
+// makes no version.
 //
-// A *segment* is an object with some of the statements that one process began in one hour:
-//
-//   meta/history/00499883/9f2c41d07be355a1-000007    hour, process and number
-//
-// Whoever changes one replaces just the content that it has read, and no content recurs. So two
-// writers lose no change of each other's, and a request that lands late cannot bring back what has been taken out.
-// Thread-safe.
+// A segment is created empty. Whoever changes an object replaces just the content that it has read, and no content
+// recurs. So two writers lose no change of each other's, and no request that lands late can store a statement once its
+// segment has been changed again. Thread-safe.
 class HistorySegments {
  public:
-  // This is its key.
-  using Segment = std::string;
-
   // The store must be a ReplacingStore.
   explicit HistorySegments(std::shared_ptr<store::ObjectStore> store) : store_(std::move(store)) {}
 
-  static Timestamp HourOf(Timestamp time);
-  static Segment NameOf(Timestamp hour, uint64_t process, uint64_t number);
+  // Only if the store has no sound index, a listing stands in for it.
+  HistoryIndex ReadIndex() const;
+  // It is empty if the segment has expired. Throws XX001 if it is damaged or missing.
+  pb::HistorySegment Read(const std::string& key) const;
 
-  // Gives all segments that may have statements of those times, oldest first.
-  std::vector<Segment> List(Timestamp earliest, Timestamp latest) const;
-  // It is empty if the segment is gone. Throws XX001 if it is damaged.
-  pb::HistorySegment Read(const Segment& segment) const;
-
-  // Returns once the store has what `edit` made of the segment's content. That may be called again, also with its own
+  void Create(const std::string& key, const std::string& coordinator) const;
+  // These return once the store has what `edit` made of the content. That may be called again, also with its own
   // result, and returns false if it finds nothing to change.
-  void Revise(const Segment& segment, const std::function<bool(pb::HistorySegment&)>& edit) const;
-  // Deletes the segments whose statements all began before that time.
-  void Sweep(Timestamp oldest_kept) const;
+  HistoryIndex ReviseIndex(const std::function<bool(HistoryIndex&)>& edit) const;
+  void Revise(const std::string& key, const std::function<bool(pb::HistorySegment&)>& edit) const;
+
+  // When this returns, no statement that the absent writers hold or have sent can reach the store.
+  void ExcludeAbsent(const RollCall& call) const;
+  // Deletes the segments that have expired by then.
+  void Sweep(SegmentLife now) const;
 
  private:
-  void RequireConditionalWrites() const;
+  HistoryIndex IndexIn(const std::optional<std::string>& bytes) const;
+  pb::HistorySegment SegmentIn(const std::string& key, const std::optional<std::string>& bytes) const;
 
   const std::shared_ptr<store::ObjectStore> store_;
   mutable std::atomic<bool> honours_conditions_ = false;

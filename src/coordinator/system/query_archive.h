@@ -1,19 +1,19 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <map>
+#include <future>
 #include <mutex>
 #include <optional>
-#include <thread>
 
+#include "base/cancel.h"
 #include "base/crypto.h"
 #include "base/error.h"
 #include "base/metrics.h"
 #include "coordinator/system/history_segments.h"
+#include "coordinator/system/query_history.h"
+#include "meta/standing.h"
 
 namespace varve::coordinator {
 
@@ -27,15 +27,16 @@ class QueryArchive {
   struct Options {
     std::string coordinator;
     Duration retention{};  // With 0, it saves, shows and deletes nothing.
-    // Whether the store may get new objects that nothing depends on.
-    std::function<bool()> may_write;
+    std::function<meta::Standing()> standing;
+    // It returns once this process has had a lease, or throws.
+    std::function<void()> await_lease;
   };
 
   // Gives the statements that the archive had when it was made, a segment at a time.
   class Reader {
    public:
-    Reader(const HistorySegments& segments, std::vector<std::string> keys, Timestamp oldest_kept)
-        : segments_(segments), keys_(std::from_range, std::move(keys)), oldest_kept_(oldest_kept) {}
+    Reader(const HistorySegments& segments, std::vector<HistoryIndex::Segment> wanted)
+        : segments_(segments), wanted_(std::from_range, std::move(wanted)) {}
 
     // Returns false at the end.
     bool Next(pb::QueryRecord& record);
@@ -46,64 +47,78 @@ class QueryArchive {
     void Fetch();
 
     const HistorySegments& segments_;
-    std::deque<std::string> keys_;
-    Timestamp oldest_kept_;
-    std::deque<pb::HistorySegment> fetched_;
+    std::deque<HistoryIndex::Segment> wanted_;
+    std::deque<pb::HistorySegment> fetched_;  // These are the first of `wanted_`.
     int next_record_ = 0;
+    QueryIds given_ids_;  // It has those of the latest segments that may repeat each other.
   };
 
   QueryArchive(std::shared_ptr<store::ObjectStore> store, Options options);
-  // It waits briefly for the store to take what is left.
+  // It saves what is left, until the deadline of BeginStop. Without one, it waits briefly.
   ~QueryArchive();
 
+  bool is_on() const { return options_.retention > 0s; }
   // It does no I/O, and drops the record if too many wait for the store.
   void Add(const pb::QueryRecord& record);
   // Saves what has been added. If the store does not take all of it, the result says why.
   std::optional<Error> Save();
+  // From now on each statement is saved at once, since the process may be killed before its end.
+  void BeginStop(Instant deadline);
 
   // It may also give statements that began outside those times.
   Reader Read(Timestamp earliest, Timestamp latest) const;
+  // After this, the store has no ended statement that a Reader does not give, and cannot get one of those.
+  void PrepareDeletion(const RollCall& call) const;
   // Takes these statements, which began at those times, out of the store. If it throws, some may be gone.
-  void Delete(const absl::flat_hash_set<std::string>& query_ids, Timestamp earliest, Timestamp latest) const;
+  void Delete(const QueryIds& query_ids, Timestamp earliest, Timestamp latest) const;
 
  private:
   struct Unsaved {
-    Timestamp hour;
+    int64_t hour = 0;
     std::string record;
   };
-  // It is sent again until its segment is known to have it.
-  struct Batch {
-    Timestamp hour;
-    HistorySegments::Segment segment;
-    uint64_t number = 0;
-    std::vector<std::string> records;
-  };
   struct OpenSegment {
-    HistorySegments::Segment name;
+    SegmentName name;
+    SegmentLife life;
     size_t bytes = 0;
   };
 
-  void KeepSaving(const std::stop_token& stop);
-  void MakeBatches();
-  void Append(const Batch& batch) const;
+  void KeepSaving();
+  void SaveAndWarn();
+  bool TryToSweep() const;
+  meta::Standing LeasedStanding() const;
+  // These need `save_mutex_`.
+  void TakeUnsaved();
+  void SaveTaken();
+  void RejoinIfExcluded(const meta::Standing& standing);
+  void AppendBatch(const meta::Standing& standing);
+  void ReleaseTaken(size_t count);
 
   const HistorySegments segments_;
   const Options options_;
   const uint64_t process_ = RandomId();
   metrics::Counter saved_{"query_history_saved_total", "Statements that this coordinator has put into the store."};
-  metrics::Counter dropped_{"query_history_dropped_total", "Statements that the store could not take in time."};
+  metrics::Counter dropped_{"query_history_dropped_total", "Statements that this coordinator has given up saving."};
 
-  std::mutex unsaved_mutex_;
-  std::condition_variable_any filling_;
+  std::mutex unsaved_mutex_;  // It guards the next five.
+  std::condition_variable needs_saver_;
   std::vector<Unsaved> unsaved_;
-  size_t unsaved_bytes_ = 0;  // Those of `batches_` count too.
+  size_t unsaved_bytes_ = 0;  // Those of `taken_` count too.
+  std::optional<Instant> stop_deadline_;
+  bool is_ending_ = false;
 
-  std::timed_mutex save_mutex_;  // It guards the next three.
-  std::deque<Batch> batches_;
-  std::map<Timestamp, OpenSegment> open_;  // By hour.
-  uint64_t last_number_ = 0;               // Segments and batches draw from it.
+  std::timed_mutex save_mutex_;  // It guards the next seven.
+  std::deque<Unsaved> taken_;
+  std::optional<OpenSegment> open_;
+  uint64_t last_segment_ = 0;
+  uint64_t last_batch_ = 0;
+  bool is_in_doubt_ = false;  // The first of `taken_` were in a batch that has failed, and may yet be stored.
+  catalog::LeaseId admitted_under_ = 0;  // Under this lease, the index was last seen not to exclude this process.
+  bool must_drop_ = false;
 
-  std::jthread saver_;
+  bool has_warned_ = false;  // Only the saver uses it.
+  const std::shared_ptr<Cancellation> give_up_ = std::make_shared<Cancellation>();
+  std::future<void> saver_;
 };
 
 }  // namespace varve::coordinator

@@ -40,15 +40,21 @@ std::optional<pb::QueryRecord> TakeRecord(std::string_view& rest) {
   return record;
 }
 
+std::vector<pb::QueryRecord> RecordsIn(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  const std::string content(std::istreambuf_iterator<char>(file), {});
+  std::vector<pb::QueryRecord> records;
+  for (std::string_view rest = content; std::optional<pb::QueryRecord> record = TakeRecord(rest);)
+    records.push_back(*std::move(record));
+  return records;
+}
+
 }  // namespace
 
 QueryHistory::QueryHistory(const std::filesystem::path& dir) : older_(dir / "queries.old"), newer_(dir / "queries") {
   for (const std::filesystem::path& path : {older_, newer_}) {
-    std::ifstream file(path, std::ios::binary);
-    const std::string content(std::istreambuf_iterator<char>(file), {});
-    std::string_view rest = content;
-    while (std::optional<pb::QueryRecord> record = TakeRecord(rest)) {
-      earlier_.push_back(*std::move(record));
+    for (pb::QueryRecord& record : RecordsIn(path)) {
+      earlier_.push_back(std::move(record));
       if (earlier_.size() > kKeptQueries) earlier_.pop_front();
     }
   }
@@ -82,6 +88,28 @@ void QueryHistory::ReportEarlier(pb::Activity& activity) const {
   }
 }
 
+void QueryHistory::Forget(const QueryIds& ids) {
+  const auto is_forgotten = [&](const pb::QueryRecord& record) { return ids.contains(record.query_id()); };
+  const std::lock_guard files_lock(files_mutex_);
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(earlier_, is_forgotten);
+    std::erase_if(unwritten_, is_forgotten);
+  }
+  for (const std::filesystem::path& path : {older_, newer_}) {
+    try {
+      std::vector<pb::QueryRecord> records = RecordsIn(path);
+      if (std::erase_if(records, is_forgotten) == 0) continue;
+      std::string bytes;
+      for (const pb::QueryRecord& record : records) AppendRecord(record, bytes);
+      File(path, O_WRONLY | O_TRUNC).Write(bytes);
+    } catch (const std::exception& error) {
+      spdlog::warn("the history of queries in {} is given up: {}", path.string(), error.what());
+      remove(path);
+    }
+  }
+}
+
 void QueryHistory::KeepWriting(const std::stop_token& stop) {
   std::mutex idle;
   for (std::unique_lock lock(idle); !stop.stop_requested(); Save()) {
@@ -91,6 +119,7 @@ void QueryHistory::KeepWriting(const std::stop_token& stop) {
 }
 
 void QueryHistory::Save() {
+  const std::lock_guard files_lock(files_mutex_);
   std::unique_lock lock(mutex_);
   const std::deque<pb::QueryRecord> batch = std::exchange(unwritten_, {});
   lock.unlock();

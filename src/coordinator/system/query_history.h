@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <filesystem>
 #include <mutex>
@@ -8,6 +10,8 @@
 #include "coordinator/system/activity.pb.h"
 
 namespace varve::coordinator {
+
+using QueryIds = absl::flat_hash_set<std::string>;
 
 // Keeps a coordinator's most recent ended statements in its folder, for its next process. A crash loses the last second
 // of them. A disk that fails loses them all, but fails no statement. Thread-safe.
@@ -23,6 +27,8 @@ class QueryHistory {
   void Add(pb::QueryRecord record);
   // Those of earlier processes that are still among the most recent.
   void ReportEarlier(pb::Activity& activity) const;
+  // When it returns, the folder no longer has these statements.
+  void Forget(const QueryIds& ids);
 
  private:
   void KeepWriting(const std::stop_token& stop);
@@ -30,6 +36,7 @@ class QueryHistory {
 
   const std::filesystem::path older_;
   const std::filesystem::path newer_;
+  std::mutex files_mutex_;  // It guards the files and the next two, and comes before `mutex_`.
   size_t records_in_newer_ = 0;
   bool has_failed_ = false;
   mutable std::mutex mutex_;

@@ -368,6 +368,15 @@ std::optional<Error> QueryLog::SaveEnded() {
   return archive_->Save();
 }
 
+void QueryLog::Forget(const QueryIds& ids) {
+  const memory::WorkingFor history(memory::kNobody);
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(ended_, [&](const std::shared_ptr<QueryRun>& run) { return ids.contains(run->id()); });
+  }
+  if (history_ != nullptr) history_->Forget(ids);
+}
+
 // Refusing new statements instead would let stalled clients hold back everyone else.
 void QueryLog::BoundUnreadOutput() {
   std::vector<std::pair<uint64_t, QueryRun*>> stalled;

@@ -189,6 +189,8 @@ class QueryLog {
   void Report(pb::Activity& activity) const;
   // Has the archive save every statement that has ended, and gives the error that kept it from that.
   std::optional<Error> SaveEnded();
+  // Those of the statements that have ended are no longer reported, by this process or by its successor.
+  void Forget(const QueryIds& ids);
 
  private:
   friend class QueryRun;

@@ -131,7 +131,7 @@ class Archived final : public sql::StoredRows {
   }
 
   Reader Read(Request request) const override {
-    scope_->cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kGoOn);
+    if (scope_->archive->is_on()) scope_->cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kGoOn);
     return [viewer = Viewer(*scope_, std::move(request.columns)),
             stored = scope_->archive->Read(request.earliest, request.latest)](size_t most) mutable {
       std::vector<sql::TextRow> rows;
@@ -166,10 +166,10 @@ std::shared_ptr<const sql::StoredRows> ArchivedQueries(std::shared_ptr<const Sys
 }
 
 // The archive gives its oldest statements first, so each round rewrites few segments that an earlier one has.
-uint64_t DeleteFromArchive(const QueryArchive& archive, sql::Cursor& statements) {
+uint64_t DeleteFromArchive(const QueryArchive& archive, ClusterView& cluster, sql::Cursor& statements) {
   constexpr size_t kMostIdsAtOnce = 500'000;
   for (uint64_t deleted = 0;;) {
-    absl::flat_hash_set<std::string> ids;
+    QueryIds ids;
     Timestamp earliest = Timestamp::max();
     Timestamp latest = Timestamp::min();
     bool has_ended = false;
@@ -183,7 +183,11 @@ uint64_t DeleteFromArchive(const QueryArchive& archive, sql::Cursor& statements)
         latest = std::max(latest, began);
       }
     }
-    if (!ids.empty()) archive.Delete(ids, earliest, latest);
+    if (!ids.empty()) {
+      // The store comes last, so that a deletion which has failed finds the same statements again.
+      cluster.ForgetQueries(ids);
+      archive.Delete(ids, earliest, latest);
+    }
     deleted += ids.size();
     if (has_ended) return deleted;
   }

@@ -6,7 +6,6 @@
 
 #include "meta/format.h"
 #include "meta/room/full_store.h"
-#include "store/database_id.h"
 
 namespace varve::coordinator {
 namespace {
@@ -90,10 +89,8 @@ pb::PooledSamples SamplePool::Add(catalog::TableId table, const Addition& additi
   pooled.set_written_at_us(WallNow().time_since_epoch().count());
   if (pooled.created_at_us() == 0) pooled.set_created_at_us(pooled.written_at_us());
   const std::string bytes = meta::EncodePart(std::array{catalog::MakeBlob(pooled.SerializeAsString())});
-  // A store that was emptied for a restore must stay so. The log hears of a full one only after its reserve is
-  // released.
-  if (!meta_.IsStoreFull() && store::HasDatabaseId(store_) && meta::HasRoomToSpare(store_))
-    store_.Put(meta::NumberedKey(kPrefix, table), bytes);
+  // The log hears of a full store only after its reserve is released.
+  if (!meta_.IsStoreFull() && meta::HasRoomToSpare(store_)) store_.Put(meta::NumberedKey(kPrefix, table), bytes);
   return pooled;
 }
 

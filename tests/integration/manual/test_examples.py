@@ -59,7 +59,7 @@ def test_a_pages_sql_does_what_it_shows(make_cluster, page):
     text = page.read_text()
     blocks = SQL_BLOCK.findall(text)
     assert sum(bool(printed) for *_, printed in blocks) == text.count("```text"), "a result follows no statement"
-    cluster = make_cluster(workers=1, copy_from="s3://lake", copy_to="s3://lake", query_history=None)
+    cluster = make_cluster(workers=1, copy_from="s3://lake", copy_to="s3://lake")
     if "(shop.sql)" in text:
         cluster.varve("sql", input=(ROOT / "docs/shop.sql").read_text())
     with cluster.connect() as connection:

@@ -11,7 +11,7 @@ from tests.support.intercepted_lake import InterceptedLake, failure
 from tests.support.metrics import count
 from tests.support.sessions import answer, sqlstate, version
 
-CLUSTER_OPTIONS = {"query_history": None, "coordinators": 2, "store_error_rate": 0.02}
+CLUSTER_OPTIONS = {"coordinators": 2, "store_error_rate": 0.02}
 TAGGED = "SELECT {} FROM sys.query_history WHERE query_tag = '{}' ORDER BY started_at"
 
 
@@ -113,7 +113,7 @@ def test_other_changes_are_refused(cluster, statement, code):
 
 
 def test_it_outlives_the_coordinators_folder_and_a_crash(make_cluster):
-    cluster = make_cluster(query_history=None, workers=1)
+    cluster = make_cluster(workers=1)
     run_tagged(cluster, "lasting", ["SELECT 'stopped'"])
     cluster.down()
     for file in cluster.dir.glob("coordinator-0/data/queries*"):
@@ -133,7 +133,7 @@ def test_it_outlives_the_coordinators_folder_and_a_crash(make_cluster):
 def test_a_deletion_fails_while_a_coordinator_cannot_save(cluster, make_cluster, refusal, of_deletion):
     deletion = "DELETE FROM sys.query_history WHERE query_tag = 'waiting'"
     with contextlib.closing(InterceptedLake(cluster)) as lake:
-        options = {"store": f"s3://lake/{of_deletion}", "query_history": None, "workers": 1, "coordinators": 2}
+        options = {"store": f"s3://lake/{of_deletion}", "workers": 1, "coordinators": 2}
         refused = make_cluster(**lake.cluster_options() | options)
         lake.intercept = lambda sent: failure(*refusal) if sent.method == "PUT" and "/history/" in sent.path else None
         run_tagged(refused, "waiting", ["SELECT 'quoted'"], coordinator=1)
@@ -148,25 +148,70 @@ def test_a_deletion_fails_while_a_coordinator_cannot_save(cluster, make_cluster,
         refused.down()
 
 
-class StillThereError(AssertionError):
-    pass
+def test_a_deletion_reaches_sys_queries_and_the_coordinators_folders(make_cluster):
+    cluster = make_cluster(workers=1, coordinators=2)
+
+    def holders():
+        return {file.parts[-3] for file in cluster.dir.glob("*/data/queries*") if b"erase me" in file.read_bytes()}
+
+    run_tagged(cluster, "folders", ["SELECT 'erase me'", "SELECT 'keep me'"], coordinator=1)
+    cluster.down()
+    cluster.up()
+    run_tagged(cluster, "folders", ["SELECT 'erase me'"])
+    wait_until(lambda: holders() == {"coordinator-0", "coordinator-1"}, "both folders to have it")
+    cluster.sql("DELETE FROM sys.query_history WHERE contains(sql, %s)", ["erase me"])
+    assert holders() == set()
+    for _ in range(2):
+        assert cluster.sql("SELECT sql FROM sys.queries WHERE query_tag = 'folders'") == [("SELECT 'keep me'",)]
+        cluster.down()
+        cluster.up()
 
 
-@pytest.mark.xfail(strict=True, raises=StillThereError, reason="a known issue: nobody can know of its statements")
-def test_a_deletion_takes_the_unsaved_statements_of_a_coordinator_that_has_dropped_out(make_cluster):
-    cluster = make_cluster(query_history=None, workers=1, coordinators=2)
+@pytest.mark.parametrize(
+    ("statement", "recorded"),
+    [
+        ("ALTER USER varve SET PASSWORD = 'plum'", "ALTER USER varve SET password = '***'"),
+        ("ALTER DATABASE varve SET api_token TO plum", "ALTER DATABASE SET api_token = '***'"),
+        ("SET PASSWORD = 'plum'", "SET password = '***'"),
+        ("SET s3_access_key_id = 'plum'", "SET s3_access_key_id = '***'"),
+        ("SET app.db_password = 'plum'", "SET app.db_password = '***'"),
+        ("SET app.tenant = 'plum'", "SET app.tenant = 'plum'"),
+        ("SET TIME ZONE 'Europe/Oslo'", "SET TIME ZONE 'Europe/Oslo'"),
+        ("SET dialect = 'plum'", "SET dialect = 'plum'"),
+    ],
+)
+def test_what_may_be_a_password_is_not_kept(cluster, request, statement, recorded):
+    tag = f"secret{request.node.callspec.indices['statement']}"
+    with cluster.connect(options=f"-c query_tag={tag}") as connection, contextlib.suppress(psycopg.Error):
+        connection.execute(statement)
+    assert cluster.sql(TAGGED.format("sql", tag)) == [(recorded,)]
+    assert cluster.sql(TAGGED.format("sql", tag).replace("query_history", "queries")) == [(recorded,)]
 
-    def deletion():
-        with contextlib.suppress(psycopg.errors.CannotConnectNow), cluster.connect() as connection:
-            return connection.execute("DELETE FROM sys.query_history WHERE query_tag = 'unsaved'").statusmessage
 
-    def is_missed():
-        run_tagged(cluster, "unsaved", ["SELECT 'quoted'"], coordinator=1)
-        cluster.pause("coordinator-1")
-        deleted = wait_until(deletion, "its dropping out")
-        cluster.resume("coordinator-1")
-        return deleted == "DELETE 0"
-
-    wait_until(is_missed, "a pause that comes before the save")
-    if cluster.sql(TAGGED.format("sql", "unsaved"), coordinator=1):
-        raise StillThereError
+@pytest.mark.parametrize(
+    ("statement", "recorded"),
+    [
+        ("INSERT INTO cards VALUES ('4111', 1)", "INSERT INTO cards VALUES ..."),
+        ("INSERT INTO cards VALUES ('4111', (SELECT 1)), (')', 2)", "INSERT INTO cards VALUES ..."),
+        (
+            "WITH one AS (SELECT 1 AS n) INSERT INTO cards (number, owner) values('4111', (SELECT n FROM one))",
+            "WITH one AS (SELECT 1 AS n) INSERT INTO cards (number, owner) values...",
+        ),
+        (
+            "INSERT INTO cards SELECT * FROM (VALUES ('4111', 1), ('4112', 2)) AS listed WHERE 'values (' > ''",
+            "INSERT INTO cards SELECT * FROM (VALUES ...) AS listed WHERE 'values (' > ''",
+        ),
+        (
+            "MERGE INTO cards USING (SELECT 9 AS n) s ON owner = n WHEN NOT MATCHED THEN INSERT VALUES ('4111', n)"
+            " WHEN MATCHED THEN DELETE",
+            "MERGE INTO cards USING (SELECT 9 AS n) s ON owner = n WHEN NOT MATCHED THEN INSERT VALUES ..."
+            " WHEN MATCHED THEN DELETE",
+        ),
+    ],
+)
+def test_the_history_of_versions_has_no_inserted_row(cluster, statement, recorded):
+    with cluster.connect() as connection:
+        connection.execute("CREATE OR REPLACE TABLE cards (number text, owner int)")
+        connection.execute(statement)
+        last = f"SELECT statement FROM sys.history WHERE version = {version(connection)}"
+        assert answer(connection, last) == [(recorded,)]

@@ -15,12 +15,6 @@ namespace {
 // It can hold a write back, as a paused writer or a slow link does, and let it land at any later time.
 class LateStore : public testing::MemoryStore, public store::ReplacingStore {
  public:
-  store::CreateOutcome Create(const std::string& key, std::string_view bytes) override {
-    if (!std::exchange(holds_next, false)) return MemoryStore::Create(key, bytes);
-    held.emplace_back([=, this, bytes = std::string(bytes)] { MemoryStore::Create(key, bytes); });
-    return store::CreateOutcome::kUnsure;
-  }
-
   // An object's bytes are its ETag.
   store::TaggedObject GetTagged(const std::string& key) override { return {Get(key), Get(key).value_or("")}; }
 
@@ -30,7 +24,7 @@ class LateStore : public testing::MemoryStore, public store::ReplacingStore {
       if (matches) Put(key, bytes);
       return matches;
     };
-    if (key.ends_with("probe") || !std::exchange(holds_next, false)) return replace();
+    if (!key.starts_with(kSegmentPrefix) || etag == "\"0\"" || !std::exchange(holds_next, false)) return replace();
     held.emplace_back(replace);
     return false;
   }
@@ -44,12 +38,22 @@ class QueryArchiveTest : public ::testing::Test {
  protected:
   using Ids = std::multiset<std::string>;
 
-  void Add(const std::string& id, Duration age = 0s, size_t bytes = 10) {
+  // Without an open lease, it does nothing in the background for its first 10 s.
+  QueryArchive::Options OptionsOf(HistoryWriter writer, Duration retention) {
+    const auto standing = [this, writer] {
+      return meta::Standing{.first_lease = writer, .clock = clock_, .is_store_full = is_full_};
+    };
+    return {"c", retention, standing, [] {}};
+  }
+
+  void Add(const std::string& id, Duration age = 0s, size_t bytes = 10) { AddTo(archive_, id, age, bytes); }
+
+  void AddTo(QueryArchive& archive, const std::string& id, Duration age = 0s, size_t bytes = 10) {
     pb::QueryRecord record;
     record.set_query_id(id);
     record.set_sql(std::string(bytes, 'x'));
     record.set_started_at_us((now_ - age).time_since_epoch().count());
-    archive_.Add(record);
+    archive.Add(record);
   }
 
   Ids Read(Timestamp earliest = Timestamp::min(), Timestamp latest = Timestamp::max()) {
@@ -66,8 +70,9 @@ class QueryArchiveTest : public ::testing::Test {
 
   const Timestamp now_ = WallNow();
   const std::shared_ptr<LateStore> store_ = std::make_shared<LateStore>();
-  std::atomic<bool> may_write_ = true;
-  QueryArchive archive_{store_, {"c", 48h, [this] { return may_write_.load(); }}};
+  std::atomic<bool> is_full_ = false;
+  std::atomic<Duration> clock_;
+  QueryArchive archive_{store_, OptionsOf(1, 48h)};
 };
 
 TEST_F(QueryArchiveTest, SmallSavesShareOneObject) {
@@ -79,16 +84,63 @@ TEST_F(QueryArchiveTest, SmallSavesShareOneObject) {
   EXPECT_EQ(Objects().size(), 1);
 }
 
-TEST_F(QueryArchiveTest, ReadsOnlyTheHoursAskedForAndRetained) {
-  Add("expired", 49h);
+TEST_F(QueryArchiveTest, ReadsOnlyTheHoursAskedFor) {
   Add("old", 5h);
   Add("new");
   archive_.Save();
   EXPECT_EQ(Read(), (Ids{"old", "new"}));
   EXPECT_EQ(Read(now_), Ids{"new"});
   EXPECT_EQ(Read(now_ - 5h, now_ - 5h), Ids{"old"});
-  HistorySegments(store_).Sweep(now_ - 5h);
-  EXPECT_EQ(Objects().size(), 2);
+}
+
+TEST_F(QueryArchiveTest, AgesGoByTheLogsClockAndByTheLongerRetention) {
+  Add("dated far back", 1000h);
+  Add("dated far ahead", -1000h);
+  archive_.Save();
+  clock_ = 24h;
+  Add("later");
+  archive_.Save();
+  const HistorySegments segments(store_);
+  segments.Sweep({47h, 1s});
+  segments.Sweep({60h, 100h});
+  EXPECT_EQ(Read().size(), 3);
+  QueryArchive::Reader under_way = archive_.Read(Timestamp::min(), Timestamp::max());
+  segments.Sweep({60h, 1s});
+  EXPECT_EQ(Drain(std::move(under_way)), Ids{"later"});
+  EXPECT_EQ(Objects().size(), 1);
+}
+
+TEST_F(QueryArchiveTest, OnlyWhoeverHasMissedADeletionDropsStatements) {
+  QueryArchive absent(store_, OptionsOf(2, 48h));
+  QueryArchive never_saved(store_, OptionsOf(3, 48h));
+  QueryArchive newcomer(store_, OptionsOf(4, 48h));
+  AddTo(absent, "saved");
+  absent.Save();
+  const auto add_to_each = [&](const std::string& id) {
+    for (QueryArchive* archive : {&archive_, &absent, &never_saved, &newcomer}) AddTo(*archive, id);
+  };
+  const auto save_each = [&] {
+    for (QueryArchive* archive : {&archive_, &absent, &never_saved, &newcomer}) EXPECT_FALSE(archive->Save());
+  };
+  add_to_each("held");
+  archive_.PrepareDeletion({.last_lease = 3, .present = {1}});
+  // An earlier roll call may be noted later, and must admit nobody.
+  archive_.PrepareDeletion({.last_lease = 2, .present = {1, 2}});
+  save_each();
+  EXPECT_EQ(Read(), (Ids{"saved", "held", "held"}));
+  add_to_each("later");
+  save_each();
+  EXPECT_EQ(Read().count("later"), 4);
+}
+
+TEST_F(QueryArchiveTest, ADamagedIndexIsMadeAnew) {
+  Add("a");
+  archive_.Save();
+  store_->Put(kHistoryIndexKey, "not an index");
+  EXPECT_EQ(Read(), Ids{"a"});
+  Add("b");
+  EXPECT_FALSE(archive_.Save());
+  EXPECT_EQ(Read(), (Ids{"a", "b"}));
 }
 
 TEST_F(QueryArchiveTest, ALateWriteBringsNothingBackIntoTheStore) {
@@ -127,11 +179,11 @@ TEST_F(QueryArchiveTest, AReaderGetsASegmentThatHasGrownSinceItsListing) {
 }
 
 TEST_F(QueryArchiveTest, HoldsABoundedBacklogForAFullStore) {
-  may_write_ = false;
+  is_full_ = true;
   for (int i = 0; i < 100; ++i) Add(std::to_string(i), 0s, 1 << 20);
   EXPECT_TRUE(store::IsFull(archive_.Save().value()));
   EXPECT_TRUE(Objects().empty());
-  may_write_ = true;
+  is_full_ = false;
   EXPECT_FALSE(archive_.Save());
   EXPECT_EQ(Read().size(), 24);
   Add("again");
