@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/logical/conclusions.h"
 #include "sql/logical/partitioning.h"
 
 namespace varve::sql {
@@ -53,7 +54,6 @@ class LateJoins {
   std::optional<Keys> GroupsSuppliedBy(const Bindings& columns) const;
   void Consider(OperatorPtr& op, const Bindings& needed, double most_growth);
   bool IsSupplied(const duckdb::Expression& group) const;
-  bool IsRoutingKey(const duckdb::LogicalComparisonJoin& join, const duckdb::JoinCondition& condition) const;
 
   duckdb::Binder& binder_;
   duckdb::LogicalAggregate& aggregate_;
@@ -61,7 +61,7 @@ class LateJoins {
   double growth_ = 1;
 
   Expressions own_groups_;
-  duckdb::vector<duckdb::unique_ptr<duckdb::BaseStatistics>> own_statistics_;
+  KeyStatistics own_statistics_;
   duckdb::vector<duckdb::GroupingSet> own_sets_;
   std::vector<size_t> routing_;
 };
