@@ -145,8 +145,8 @@ def test_nodes_stay_near_their_flags_beside_runaways_writes_and_faults(pytestcon
     assert result.returncode == 0, result.stdout
 
 
-def test_writers_of_one_file_take_turns_and_rewrite_it_once_each(cluster):
-    writers = 24
+def test_writers_of_one_file_take_turns_and_rewrite_it_once_each(make_cluster):
+    cluster, writers = make_cluster(query_history="off", **CLUSTER_OPTIONS), 24  # Its saves would count as well.
     cluster.sql("CREATE TABLE t WITH (auto_compact = false) AS SELECT i AS id, 0 AS v FROM range(100000) r(i)")
     before = cluster.status()["store"]["puts"]
     with ThreadPoolExecutor(writers) as pool:
