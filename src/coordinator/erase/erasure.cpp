@@ -6,8 +6,10 @@
 #include "base/error.h"
 #include "catalog/derived/state_name.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/files/table_files.h"
 #include "catalog/state/state.h"
 #include "catalog/tables/definition.h"
+#include "sql/summary/definitions.h"
 
 namespace varve::coordinator {
 namespace {
@@ -26,6 +28,7 @@ Erasure ErasureOf(const Catalog& catalog, const catalog::TableName& name) {
     if (const auto definition = naming.to == kNever ? LastDefinitionOfTable(catalog, naming.table) : nullptr) {
       erasure.name = definition->name;
       erasure.live = naming.table;
+      erasure.rows_revised = tables.Find(naming.table)->At(catalog.version())->files().rows_revised;
     }
   }
   // What a table has replaced or brought back is its own past, and is spared with it.
@@ -46,6 +49,29 @@ Erasure ErasureOf(const Catalog& catalog, const catalog::TableName& name) {
     if (is_table) erasure.tables.insert(id);
   }
   return erasure;
+}
+
+// Whether a summary's state may have a deleted value anywhere but in its masked cells.
+bool MayShowDeletedRows(const Catalog& catalog, const Erasure& erasure, const catalog::DerivedPart& state) {
+  const catalog::pb::StateName& name = state.stored.state();
+  const TableHistory* history = catalog.state().tables.Find(name.table_id());
+  const auto table = history ? history->At(catalog.version()) : nullptr;
+  if (!table) return true;
+  if (name.table_id() != erasure.live) return !catalog::HasRowsOf(name, *table);
+  return name.as_of() < erasure.rows_revised ||
+         !std::ranges::all_of(sql::FactsOf(state).greatest(), std::bind_front(sql::MayStillHave, std::cref(*table)));
+}
+
+// A file of cells that a sound state has without a mask has no deleted value, whatever later writes have masked in it.
+DataFiles CleanFilesOfCells(const Catalog& catalog, const Erasure& erasure, const catalog::DerivedSet& set) {
+  DataFiles clean;
+  for (const auto& part : set.parts | std::views::values) {
+    if (!part->stored.has_state() || MayShowDeletedRows(catalog, erasure, *part)) continue;
+    for (const catalog::pb::NewFile& file : part->stored.files()) {
+      if (!file.file().has_mask()) clean.insert(file.file().id());
+    }
+  }
+  return clean;
 }
 
 }  // namespace
@@ -108,15 +134,6 @@ std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure,
   std::set<catalog::DefinitionId> definitions;
   for (const TableId id : erasure.tables)
     definitions.insert_range(registry.ClaimsOf(id) | std::views::transform(&catalog::DerivedFiles::Claim::definition));
-  // A summary's state has deleted values if rows have changed since it was made, or in its masked cells.
-  const auto is_stale_state = [&](const catalog::pb::DerivedPart& part) {
-    if (!part.has_state()) return false;
-    const TableHistory* history = catalog.state().tables.Find(part.state().table_id());
-    const auto table = history ? history->At(catalog.version()) : nullptr;
-    const auto has_mask = [](const catalog::pb::NewFile& file) { return file.file().has_mask(); };
-    return !table || !catalog::HasRowsOf(part.state(), *table) ||
-           (masks == MaskedCells::kAreStale && std::ranges::any_of(part.files(), has_mask));
-  };
   std::vector<uint64_t> stale;
   for (const catalog::DefinitionId definition : definitions) {
     DataFiles live;
@@ -129,8 +146,18 @@ std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure,
       }
     }
     const auto is_live = [&](const catalog::pb::DataFile& source) { return live.contains(catalog::DataId(source)); };
-    for (const auto& [id, part] : registry.sets().at(definition)->parts) {
-      if (!std::ranges::all_of(part->stored.sources(), is_live) || is_stale_state(part->stored)) stale.push_back(id);
+    const catalog::DerivedSet& set = *registry.sets().at(definition);
+    const DataFiles clean = CleanFilesOfCells(catalog, erasure, set);
+    const auto is_clean = [&](const catalog::pb::NewFile& file) {
+      return clean.contains(catalog::DataId(file.file()));
+    };
+    const auto is_stale_state = [&](const catalog::DerivedPart& state) {
+      return MayShowDeletedRows(catalog, erasure, state) ||
+             (masks == MaskedCells::kAreStale && !std::ranges::all_of(state.stored.files(), is_clean));
+    };
+    for (const auto& [id, part] : set.parts) {
+      if (!std::ranges::all_of(part->stored.sources(), is_live) || (part->stored.has_state() && is_stale_state(*part)))
+        stale.push_back(id);
     }
   }
   return stale;

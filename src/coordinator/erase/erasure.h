@@ -24,6 +24,8 @@ struct Erasure {
   catalog::TableName name;
   catalog::TableId live = 0;  // It is 0 if the name is free, or a view has it.
   std::set<catalog::TableId> tables;
+  // This is the last version that had deleted or changed a row of the live table when the VACUUM began.
+  catalog::Version rows_revised = 0;
 };
 
 // `candidates` are what the name may mean by the search path. Throws 42P01, or 42809 for a view that follows no table.
@@ -37,7 +39,8 @@ std::vector<catalog::TableId> TablesToExpire(const catalog::Catalog& catalog, co
 enum class MaskedCells : uint8_t { kAreStale, kWillBeFolded };
 
 // Gives the parts of the tables' sorted copies and summaries that may hold a deleted row, since no live table has the
-// rows that they were made from. The erased table counts as if it had lost the files in `outgoing`.
+// rows that they were made from. What was deleted after the VACUUM had begun does not count. The erased table counts as
+// if it had lost the files in `outgoing`.
 std::vector<uint64_t> StaleParts(const catalog::Catalog& catalog, const Erasure& erasure, MaskedCells masks,
                                  const DataFiles& outgoing = {});
 

@@ -254,7 +254,7 @@ pb::QueryRecord QueryRun::Record() const {
   record.set_queued_us((ticket_.waited() + (wait_for_thread_ >= kLongestWaking ? wait_for_thread_ : 0s)).count());
   record.set_is_free_of_policies(
       std::ranges::none_of(policy_uses_, [](const auto& use) { return use->has_given_rule.load(); }));
-  record.set_worker_cpu_us(workers_cpu_us_);
+  record.set_worker_cpu_us(workers_cpu_us_ + charged_cpu_us_);
   record.set_coordinator_cpu_us(own_cpu_us_);
   for (const NamedCounter& counter : kScanCounters) {
     uint64_t total = 0;
@@ -293,6 +293,13 @@ std::shared_ptr<QueryRun> QueryLog::BeginUnlisted(const std::string& warehouse) 
   pb::QueryRecord record;
   record.set_warehouse(warehouse);
   return Add(std::move(record));
+}
+
+void QueryLog::Charge(const Cancellation& cancel, Duration workers_cpu) {
+  const std::lock_guard lock(mutex_);
+  AdoptBegun();
+  const auto run = std::ranges::find(running_, &cancel, [](const auto& each) { return each->cancel().get(); });
+  if (run != running_.end()) (*run)->charged_cpu_us_ += workers_cpu.count();
 }
 
 std::shared_ptr<QueryRun> QueryLog::Add(pb::QueryRecord record, std::string_view sql) {

@@ -123,6 +123,8 @@ class QueryRun {
   Admission::Ticket ticket_;
   std::atomic<int64_t> workers_cpu_us_ = 0;
   std::atomic<int64_t> own_cpu_us_ = 0;
+  std::atomic<int64_t> charged_cpu_us_ =
+      0;  // Workers have spent this on upkeep for it, which says nothing of its shape.
 
   mutable std::mutex mutex_;
   pb::QueryRecord record_;
@@ -173,6 +175,8 @@ class QueryLog {
   void CountAgainst(uint64_t most, QueryRun& run, bool may_be_a_look = false);
   // For work that sys.queries does not show. Like any run, it must be ended.
   std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
+  // Adds to the workers' CPU time of the statement that `cancel` ends, if there is one.
+  void Charge(const Cancellation& cancel, Duration workers_cpu);
   // Tells what is known of a text that has not been parsed. It waits for no lock that is held for long.
   pgwire::Claim ClaimFor(std::string_view sql, const std::string& warehouse, uint64_t user_id, bool may_be_kept);
   bool PausesUpkeep(const std::string& warehouse, Duration since_last) const {

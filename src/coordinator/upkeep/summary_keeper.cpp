@@ -30,7 +30,7 @@ constexpr size_t kMostBuildsAtOnce = 4;
 // Later builds get a newer version, whose files are likelier to be cached, and may follow a newer choice.
 constexpr Duration kLongestRoundOfBuilds = 15s;
 constexpr Duration kRestBesideSort = 3s;
-// An OPTIMIZE folds a few million cells in each pass. It does not wait for writes that keep coming.
+// An OPTIMIZE folds a few million cells in each pass.
 constexpr int kMostPasses = 64;
 
 void InBackground(const std::function<void()>& work) {
@@ -457,13 +457,25 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
     InParallel(unbuilt.size(), builds.at_once(), [&](size_t number, size_t) { Build(builds, *unbuilt[number]); });
   };
   build_what_no_step_gives();
+  // All passes fold the states of one version. If they followed the table, each correction would bring a further pass.
+  std::optional<Round> round = next_round();
+  int pass = 0;
   // A summary whose state has stayed the same has failed, and is left alone.
   std::set<catalog::PartId> tried;
   const auto needs_folding = [&](const StateMaker::Start& start) {
-    return !FilesToFold(start.state.stored, Folding::kAllMasks, 0).empty() &&
+    // After the first pass the registry is newer than the pin, so a state that does not serve may be of a later
+    // version.
+    const bool is_usable =
+        pass == 0 || catalog::Serves(start.state.stored.state(), *round->visit.table, round->LookedUp());
+    return is_usable && !FilesToFold(start.state.stored, Folding::kAllMasks, 0).empty() &&
            tried.insert(start.state.stored.id()).second;
   };
-  for (int pass = 0; pass < kMostPasses && step_if(next_round(), needs_folding); ++pass) build_what_no_step_gives();
+  for (; pass < kMostPasses && step_if(*round, needs_folding); ++pass) {
+    // Each pass lets go of the registry, so that the cells which it has replaced can be collected.
+    round->registry.reset();
+    build_what_no_step_gives();
+    round->registry = services_.meta.PinDerived();
+  }
 }
 
 }  // namespace varve::coordinator

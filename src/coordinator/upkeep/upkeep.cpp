@@ -172,14 +172,19 @@ bool Upkeep::TendIfDue(catalog::TableId table, const Cancellation& cancel) {
 
 void Upkeep::Complete(const catalog::TableName& table, const std::string& warehouse, const Cancellation& cancel) {
   damage_.DropParts(cancel);
-  const auto snapshot = services_.meta.Pin(kUpkeepName, meta::PinScope::kAllTables, cancel);
-  chooser_.view_needs().FollowReadersOf(table, cancel);
-  const Visit visit{services_, *store_,   snapshot, snapshot->FindTable(table, snapshot->version()),
-                    cancel,    warehouse, true};
-  if (!visit.table) return;
-  // The second pass drops the parts that the first has replaced.
-  if (Tend(visit) == Outcome::kBuilt) Tend(visit);
-  summaries_.Complete(visit.table->definition().id, warehouse, cancel);
+  catalog::TableId id = 0;
+  // This pin ends before the summaries' passes, so that what each of those replaces can be collected.
+  {
+    const auto snapshot = services_.meta.Pin(kUpkeepName, meta::PinScope::kAllTables, cancel);
+    chooser_.view_needs().FollowReadersOf(table, cancel);
+    const Visit visit{services_, *store_,   snapshot, snapshot->FindTable(table, snapshot->version()),
+                      cancel,    warehouse, true};
+    if (!visit.table) return;
+    id = visit.table->definition().id;
+    // The second pass drops the parts that the first has replaced.
+    if (Tend(visit) == Outcome::kBuilt) Tend(visit);
+  }
+  summaries_.Complete(id, warehouse, cancel);
 }
 
 Upkeep::Outcome Upkeep::Tend(const Visit& visit) {

@@ -37,7 +37,10 @@ Visit Visit::Of(const Services& services, store::ObjectStore& store, catalog::Ta
 
 Duration Visit::WithTools(Pace pace, const std::function<void(const BuildTools&)>& use) const {
   const auto run = services.queries.BeginUnlisted(warehouse);
-  const absl::Cleanup end = [&] { run->End(); };
+  const absl::Cleanup end = [&] {
+    run->End();
+    services.queries.Charge(cancel, Duration(run->Record().worker_cpu_us()));
+  };
   const std::stop_callback on_cancel(
       cancel.token(), [&] { run->cancel()->Cancel(Error(sqlstate::kShutdown, "the build was stopped")); });
   const Duration own_before = ThreadCpuTime();

@@ -181,6 +181,8 @@ void SpreadSearch::AddTo(const pb::Summary& summary, pb::SummaryFacts& facts) {
     pb::SummaryFacts::Greatest& added = *greatest.Add();
     added.set_counted_id(counted_);
     added.set_order_key(stats.max());
+    // The table's bounds also cover the files that await collection.
+    if (!MayStillHave(target_.table(), added)) greatest.RemoveLast();
   }
 }
 

@@ -275,6 +275,13 @@ std::vector<catalog::ColumnId> CountedColumns(const pb::Summary& summary) {
 
 const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& state) { return state.Decoded(DecodeState).facts; }
 
+bool MayStillHave(const catalog::Table& table, const pb::SummaryFacts::Greatest& greatest) {
+  const catalog::Predicate reaches{.kind = catalog::Predicate::Kind::kRange,
+                                   .column = greatest.counted_id(),
+                                   .lower = {{greatest.order_key(), true}}};
+  return table.Count(reaches).files > 0;
+}
+
 std::vector<const catalog::pb::DataFile*> CellFilesOf(const catalog::DerivedPart& state,
                                                       const catalog::Predicate& condition) {
   std::vector<const catalog::pb::DataFile*> files;

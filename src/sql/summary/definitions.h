@@ -50,6 +50,8 @@ const pb::Summary& SummaryOf(const catalog::DerivedSet& set);
 std::vector<catalog::ColumnId> CountedColumns(const pb::Summary& summary);
 
 const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& state);
+// False if no file of the table reaches that value. It is then that of a deleted row, and must not be kept.
+bool MayStillHave(const catalog::Table& table, const pb::SummaryFacts::Greatest& greatest);
 // Returns the state's files whose statistics allow a cell that meets the condition.
 std::vector<const catalog::pb::DataFile*> CellFilesOf(const catalog::DerivedPart& state,
                                                       const catalog::Predicate& condition);

@@ -167,6 +167,22 @@ def test_a_deletion_reaches_sys_queries_and_the_coordinators_folders(make_cluste
         cluster.up()
 
 
+class StillThereError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillThereError, reason="bug 7262")
+def test_a_deletion_reaches_a_coordinator_that_was_stopped(make_cluster):
+    cluster = make_cluster(workers=1, coordinators=2)
+    run_tagged(cluster, "stopped", ["SELECT 'erase me'"], coordinator=1)
+    cluster.stop_node("coordinator-1")
+    cluster.sql("DELETE FROM sys.query_history WHERE query_tag = 'stopped'")
+    cluster.start_node("coordinator-1")
+    assert cluster.sql(TAGGED.format("sql", "stopped"), coordinator=1) == []
+    if cluster.sql("SELECT sql FROM sys.queries WHERE query_tag = 'stopped'", coordinator=1):
+        raise StillThereError
+
+
 @pytest.mark.parametrize(
     ("statement", "recorded"),
     [
