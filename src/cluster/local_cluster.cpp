@@ -123,7 +123,13 @@ std::string LocalCluster::WorkingDsn() const {
   throw Error(sqlstate::kConnectionFailure, "no coordinator runs; try: varve up --dir {}", site_.root().string());
 }
 
+bool LocalCluster::RunsReplica() const {
+  return std::ranges::any_of(NamesOf("meta"), [&](const std::string& name) { return site_.IsHeld(name); });
+}
+
 ClusterOptions LocalCluster::Options() const {
+  if (!RunsReplica() || (config_.uses_standin() && !site_.IsHeld("store")))
+    throw Error(sqlstate::kConnectionFailure, "the cluster is down; try: varve up --dir {}", site_.root().string());
   const SecretFiles secrets(site_);
   return {config_.Replicas(), secrets.cluster_secret, config_.StoreOptions(), secrets.store_keys};
 }
@@ -192,6 +198,11 @@ void LocalCluster::StopAll() const {
 void LocalCluster::StartNode(const std::string& name) const {
   const bool is_worker = RoleOf(name) == "worker";
   RequireNodesOfThisProtocol(site_);
+  if (!RunsReplica()) {
+    for (const NodePlan& node : plan_) {
+      if (node.role == "meta") AwaitVacancy(node);
+    }
+  }
   site_.Unbar(name);
   // Whichever node comes back first after a crash of them all brings the supervisor with it.
   std::vector<NodePlan> nodes = plan_;

@@ -53,8 +53,9 @@ class LocalCluster {
   std::vector<std::string> Dsns() const;
   // The first whose coordinator runs and is not paused.
   std::string WorkingDsn() const;
-  // The supervisor, whose role is "host", is among them.
+  // These reach the running cluster. It throws if that is down.
   ClusterOptions Options() const;
+  // The supervisor, whose role is "host", is among them.
   std::vector<NodeStatus> Nodes() const;
   // Nothing if the stand-in is not used or does not answer.
   std::optional<store::standin::Counters> StoreCounters() const;
@@ -73,6 +74,8 @@ class LocalCluster {
   void StopNode(const std::string& name) const;
 
  private:
+  // A copy of the folder has the same ports and secrets, so only the folder's locks tell whose replicas answer.
+  bool RunsReplica() const;
   void Start(const std::vector<NodePlan>& nodes) const;
   void AwaitVacancy(const NodePlan& node) const;
   // `child` is the process just started for the node, if this command started one.

@@ -105,9 +105,12 @@ struct Node::State : pgwire::Backend {
   }
 
   // Throws 57P03 unless one answers soon.
-  void RequireMajority(std::string holder) {
+  void RequireMajority(std::string holder, bool waits_for_start = false) {
     const auto cancel = std::make_shared<Cancellation>();
-    loop.After(kHealthPatience, [cancel] {
+    loop.After(kHealthPatience, [this, cancel, waits_for_start] {
+      // A coordinator heeds no replica until it has proved its store, and its first lease then needs that store too.
+      const bool is_starting = meta.standing().first_lease == 0 && (meta.IsBusyWithStore() || !meta.IsCutOff());
+      if (waits_for_start && is_starting) return;
       cancel->Cancel(Error(sqlstate::kUnavailable, "no majority of the metadata replicas answers"));
     });
     meta.Pin(std::move(holder), meta::PinScope::kTablesRead, *cancel);
@@ -131,7 +134,7 @@ struct Node::State : pgwire::Backend {
 
   std::optional<std::string> FindVerifier(const std::string& user) override {
     // Refused at this step, a client goes on to its next host.
-    if (meta.IsCutOff()) RequireMajority("login");
+    if (meta.IsCutOff()) RequireMajority("login", /*waits_for_start=*/true);
     if (SendsClientsAway()) throw Error(sqlstate::kUnavailable, "{}; connect to another", Ailment());
     if (user == catalog::kAdminUser) return verifier;
     const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,7 +36,7 @@ class SessionTransaction {
     bool has_begun = false;  // A write has used work(), if only one that failed or was taken back.
     std::optional<LoneWrite> lone;
     std::optional<std::vector<std::string>> copy_fields;  // FieldsOf the running COPY, when its data was asked for.
-    std::optional<TableHolds::Hold> hold;
+    std::map<catalog::TableId, TableHolds::Hold> holds;
     std::map<catalog::TableId, catalog::TableName> optimized;  // OPTIMIZE merged these after the snapshot was taken.
   };
 

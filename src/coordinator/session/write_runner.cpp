@@ -1,6 +1,5 @@
 #include "coordinator/session/write_runner.h"
 
-#include <map>
 #include <ranges>
 
 #include "coordinator/compaction/optimize.h"
@@ -137,7 +136,7 @@ std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool
     const auto last_try = std::chrono::duration_cast<Duration>(Now() - began);
     if (restarts > 0) catching_up += last_try;
     const bool is_cheap = !change.starts_over() && catching_up < kCatchingUpBeforeHold;
-    if (restarts + 1 >= (is_cheap ? kCatchUpsBeforeHold : kRestartsBeforeHold)) HoldTable(work, last_try, cancel);
+    if (restarts + 1 >= (is_cheap ? kCatchUpsBeforeHold : kRestartsBeforeHold)) HoldTables(work, last_try, cancel);
     start_over();
   }
 }
@@ -179,12 +178,14 @@ Verdict WriteRunner::Admit(const Call& call, const Transaction& work, const Copy
   return state_.guard().AdmitWrite(write, TargetsTemporary(call.statement, work), std::move(first));
 }
 
-void WriteRunner::HoldTable(const Transaction& work, Duration last_try, const Cancellation& cancel) {
+void WriteRunner::HoldTables(const Transaction& work, Duration last_try, const Cancellation& cancel) {
   const std::set<catalog::TableId> tables = work.TablesChanged();
-  if (tables.size() != 1) return;
-  auto& hold = state_.transaction().writes().hold;
-  if (!hold) hold.emplace(services_.table_holds, *tables.begin());
-  hold->BeginTry(kLeastHold + kHoldFactor * last_try, cancel);
+  auto& holds = state_.transaction().writes().holds;
+  // All writers take their holds in one order, so none waits for another that waits for her.
+  if (!std::ranges::includes(holds | std::views::keys, tables)) holds.clear();
+  for (const catalog::TableId table : tables)
+    holds.try_emplace(table, services_.table_holds, table)
+        .first->second.BeginTry(kLeastHold + kHoldFactor * last_try, cancel);
 }
 
 void WriteRunner::Commit(const std::shared_ptr<QueryRun>& run, bool catches_up) {
@@ -203,7 +204,7 @@ catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run, b
   StageCommitActions(work);
   std::shared_ptr<void> turn;
   // Other commits must not wait for a summary's step.
-  if (!state_.transaction().writes().hold) {
+  if (state_.transaction().writes().holds.empty()) {
     turn = services_.upkeep.preparer().Prepare(work, run->deadline(), cancel);
     services_.table_holds.AwaitHolders(work.TablesChanged(), cancel);
   }
@@ -230,16 +231,12 @@ meta::Committed WriteRunner::CommitPastOtherRows(const Transaction::Receipt& rec
   Transaction& work = *state_.work();
   const Cancellation& cancel = *run->cancel();
   std::shared_ptr<catalog::Snapshot> checked;  // Its pin lets the catalog tell what came after that version.
-  std::map<catalog::TableId, TableHolds::Hold> holds;
   for (int looks = 0;; ++looks) {
     try {
       return work.Commit(state_.user().name, receipt, cancel);
     } catch (const Error& error) {
       if (error.code() != sqlstate::kWriteConflict || work.sent_reads().empty() || looks == kMostCatchUps) throw;
-      // All writers take them in one order, so none waits for another that waits for her.
-      for (const catalog::TableId table :
-           looks >= kLooksBeforeHold ? work.TablesChanged() : std::set<catalog::TableId>())
-        holds.try_emplace(table, services_.table_holds, table).first->second.BeginTry(kLeastHold, cancel);
+      if (looks >= kLooksBeforeHold) HoldTables(work, /*last_try=*/0s, cancel);
       sql::StatementContext context = state_.Context(run);
       context.snapshot = state_.Pin(*run, meta::PinScope::kAllTables);
       context.exchange = WarehouseExchange(services_, context.snapshot, state_.settings(), run);

@@ -40,7 +40,7 @@ class WriteRunner {
   void Receive(const sql::CopyIn& copy, const Call& call, CopySpool& spool);
   void RefuseIfColumnsChanged(const sql::Statement& statement, const Transaction& work) const;
   RequestGuard::Verdict Admit(const Call& call, const Transaction& work, const CopySpool* spool);
-  void HoldTable(const Transaction& work, Duration last_try, const Cancellation& cancel);
+  void HoldTables(const Transaction& work, Duration last_try, const Cancellation& cancel);
   // If the caller `catches_up` after a conflict, that is cheaper than a look at the rows which have caused it.
   void Commit(const std::shared_ptr<QueryRun>& run, bool catches_up);
   catalog::Version SendCommit(const std::shared_ptr<QueryRun>& run, bool catches_up);

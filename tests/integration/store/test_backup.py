@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -270,3 +271,14 @@ def test_a_new_user_of_a_restored_database_sees_nobody_elses_queries(hosts):
     hosts.sql("CREATE USER ada PASSWORD 'p'")
     ask = "SELECT count(*) FROM sys.queries WHERE sql LIKE 'SELECT _a secret_'"
     assert (hosts.sql(ask, user="ada", password="p"), hosts.sql(ask)) == ([(0,)], [(1,)])
+
+
+def test_a_stopped_folder_does_not_reach_its_running_copy(make_cluster, tmp_path):
+    original = make_cluster(workers=1)
+    original.down()
+    shutil.copytree(original.dir, tmp_path / "copy")
+    make_cluster(dir=tmp_path / "copy", workers=1)
+    with pytest.raises(CommandError, match="the cluster is down"):
+        original.varve("backup", "--to", "s3://backups/twin")
+    with pytest.raises(CommandError, match="another program has"):
+        original.start_node("worker-main-0")
