@@ -6,10 +6,12 @@
 
 #include "base/metrics.h"
 #include "catalog/find_column.h"
+#include "embedded/column_type.h"
 #include "embedded/order_key.h"
 #include "sql/derived/derived_use.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
+#include "sql/summary/expression_text.h"
 #include "sql/summary/integer_text.h"
 #include "sql/summary/sign_grain.h"
 #include "sql/summary/states.h"
@@ -56,6 +58,33 @@ struct Reading {
 // The error says why a summary does not serve, in words for EXPLAIN.
 template <typename T>
 using OrReason = std::expected<T, std::string>;
+
+// A plan also reads the fields of measures that follow from a key, or from a set in place of a count and the other way
+// round. It relies on the cells not to have those. But a field is only a hash, which another measure may share.
+bool HasFieldOfAbsentMeasure(const pb::Summary& summary, const catalog::TableDefinition& table) {
+  const std::set<catalog::ColumnId> fields(std::from_range, summary.measures() | std::views::transform(FieldOf));
+  const auto clashes = [&](Measure::Kind kind, catalog::ColumnId column, const std::string& type) {
+    Measure measure;
+    measure.set_kind(kind);
+    measure.set_argument(TextOfColumn(column));
+    measure.set_type(type);
+    return fields.contains(FieldOf(measure)) && !HasMeasure(summary, measure);
+  };
+  const auto of_counts = [&](catalog::ColumnId column) {
+    return clashes(Measure::DISTINCT_COUNT, column, "BIGINT") || clashes(Measure::DISTINCT_SET, column, "BLOB");
+  };
+  const auto of_key = [&](const SummaryKey& key) {
+    if (!key.is_whole()) return false;
+    const catalog::ColumnId column = key.column_id();
+    const std::string type = embedded::ParseType(catalog::ColumnWithId(table.columns, column).type()).ToString();
+    return clashes(Measure::MIN, column, type) || clashes(Measure::MAX, column, type) || of_counts(column);
+  };
+  const auto of_measure = [&](const Measure& measure) {
+    const bool counts = measure.kind() == Measure::DISTINCT_COUNT || measure.kind() == Measure::DISTINCT_SET;
+    return counts && of_counts(measure.column_ids(0));
+  };
+  return std::ranges::any_of(summary.keys(), of_key) || std::ranges::any_of(summary.measures(), of_measure);
+}
 
 class Chooser {
  public:
@@ -200,6 +229,8 @@ class Chooser {
   OrReason<Reading> ReadingOf(const Offer& offer, double most_cost) {
     constexpr const char* kTooDear = "reading rows costs less";
     if (offer.cost() >= most_cost) return std::unexpected(kTooDear);
+    if (HasFieldOfAbsentMeasure(SummaryOf(*offer.set), table_->definition()))
+      return std::unexpected("one of its measures cannot be told from another, so spell that one differently");
     if (!JoinsRepeatNothing()) return std::unexpected("a join may repeat rows");
     OrReason<pb::Region> doubtful = DoubtfulRegion(offer);
     if (!doubtful) return std::unexpected(std::move(doubtful).error());

@@ -33,7 +33,7 @@ def place(n):
 
 
 def card(n):
-    return f"(lpad((({n}) % 12)::text, 16, '0') || lpad((({n}) / 12)::text, 16, '0'))::uuid"
+    return f"(lpad((({n}) % 12)::text, 16, '0') || '8' || lpad((({n}) / 12)::text, 15, '0'))::uuid"
 
 
 def day(n):

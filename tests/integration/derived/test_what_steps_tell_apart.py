@@ -9,7 +9,7 @@ BY_PLACE = "SELECT place, count(*), sum(units) FROM sales LEFT JOIN items USING 
 # The two of each pair have the same hash in DuckDB, or the same integer.
 ALIKE = {
     "text": ("'SKU-0002-0000006'", "'SKU-0005-0000009'"),
-    "uuid": ("'00000000-0000-0001-0000-000000000002'", "'00000000-0000-0002-0000-000000000001'"),
+    "uuid": ("'00000000-0000-0001-8000-000000000002'", "'00000000-0000-0002-8000-000000000001'"),
     "date": ("'infinity'", "'-infinity'"),
     "bigint": ("-9223372036854775808", "NULL"),
 }
@@ -113,6 +113,15 @@ def test_an_unrelated_table_with_a_like_summary(make_cluster, details):
         )
         assert db.execute("SELECT sum(n) FROM other").fetchone() == (5050,)
         assert checked(db, "SELECT day, count(*) FROM orders GROUP BY 1") == {"daily_orders"}
+
+
+@pytest.mark.parametrize(("constant", "servers"), [(101713275, set()), (101713276, {"tops"})])
+def test_a_measure_that_hashes_as_another_does(db, constant, servers):
+    """With the first constant, the measure has the field of min(a), which a plan reads for the key."""
+    db.execute(f"""CREATE TABLE t AS SELECT n % 3 AS a, n AS b FROM generate_series(1, 1000) g(n);
+        CREATE SUMMARY tops AS SELECT max(b + {constant}) FROM t GROUP BY a""")
+    db.execute("OPTIMIZE t")
+    assert checked(db, "SELECT min(a) FROM t WHERE a % 7 <> 5") == servers
 
 
 def test_a_failure_belongs_to_its_own_table(db):
