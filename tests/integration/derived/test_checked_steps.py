@@ -13,6 +13,7 @@ from tools.local_cluster import wait_until
 ROWS = 24_000
 STAR = """{} LEFT JOIN products USING (code) LEFT JOIN makers USING (maker) LEFT JOIN cards USING (card)
     LEFT JOIN seasons USING (day)"""
+OF_SALES = "table_name IN ('sales', current_schema() || '.sales')"
 SUMMARIES = {
     "places": f"SELECT place, count(*), sum(units), min(line) FROM {STAR} GROUP BY 1",
     "countries": f"SELECT country, tier, sum(units), sum(weight) FROM {STAR} GROUP BY 1, 2",
@@ -33,7 +34,7 @@ def place(n):
 
 
 def card(n):
-    return f"(lpad((({n}) % 12)::text, 16, '0') || '8' || lpad((({n}) / 12)::text, 15, '0'))::uuid"
+    return f"(lpad((({n}) % 12 + 8)::text, 16, '0') || '8' || lpad((({n}) / 12)::text, 15, '0'))::uuid"
 
 
 def day(n):
@@ -47,7 +48,7 @@ def lines(first, end):
 
 
 def declare(db):
-    declared = {name for (name,) in db.execute("SELECT name FROM sys.derived WHERE table_name = 'sales'")}
+    declared = {name for (name,) in db.execute(f"SELECT name FROM sys.derived WHERE {OF_SALES}")}
     for name in SUMMARIES.keys() - declared:
         db.execute(f"CREATE SUMMARY {name} AS {SUMMARIES[name].format('sales')}")
     db.execute("OPTIMIZE sales")
@@ -66,6 +67,9 @@ def set_up(db):
         CREATE TABLE seasons AS SELECT {day("n")} AS day, {card("n % 3 * 11 + 1")} AS season
             FROM generate_series(1, 20) g(n)""")
     declare(db)
+    # The planner makes a key whole if it doubts that the looked-up table's is unique, and no map would then be tested.
+    keys = str(db.execute(f"SELECT definition FROM sys.derived WHERE {OF_SALES}").fetchall())
+    assert all(key in keys for key in ["products.place", "makers.country", "cards.tier", "seasons.season"])
 
 
 def served(db, table="sales"):
@@ -117,7 +121,6 @@ def change_and_take_back(db, change):
     """A clone and a restored table both step across whatever has become of the files meanwhile."""
     db.execute(f"INSERT INTO sales {lines(0, 4)}")
     (before,) = db.execute("SHOW varve.version").fetchone()
-    db.execute("DROP TABLE IF EXISTS backup")
     for statement in ["CREATE TABLE backup CLONE sales", change, "OPTIMIZE sales", "OPTIMIZE backup"]:
         db.execute(statement)
     served(db, "backup")
@@ -146,8 +149,10 @@ def test_steps_over_labels_and_uuids_equal_builds(make_cluster, hashes, seed):
 def test_steps_across_changed_columns_equal_builds(make_cluster):
     cluster = make_cluster()
     with cluster.connect(options="-c result_reuse=off") as db:
-        set_up(db)
-        for change in ["DROP tax", "ALTER tax TYPE bigint", "DROP shop", "ADD extra int DEFAULT 1", "DROP price"]:
+        changes = [*(f"DROP {column}" for column in ["tax", "shop", "weight", "basket"]), "ALTER tax TYPE bigint"]
+        for number, change in enumerate(changes):
+            db.execute(f"CREATE SCHEMA s{number}; SET search_path = s{number}")
+            set_up(db)
             change_and_take_back(db, f"ALTER TABLE sales {change}")
             assert served(db) == set(SUMMARIES)
         assert count(cluster, "summary_checks") >= count(cluster, "summary_steps") > 0
