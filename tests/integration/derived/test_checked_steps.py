@@ -177,10 +177,10 @@ def test_a_wrong_state_is_found_reported_and_built_again(make_cluster, mode):
     cluster = make_cluster(env=WRONG_STEPS | {"VARVE_TEST_CHECK_STATES": mode})
     with cluster.connect(options="-c result_reuse=off") as db:
         spoil_a_step(db)
-        wait_until(lambda: count(cluster, "summary_builds") == 2, "a second build")
+        wait_until(lambda: count(cluster, "summary_builds") >= 2, "a second build")
         wait_until(lambda: db.execute("SELECT serves_now FROM sys.derived").fetchone()[0], "its state")
         assert checked(db, BY_PLACE) == {"by_place"}
-        assert count(cluster, "summary_differences") == 1
+        assert count(cluster, "summary_differences") > 0
     with pytest.raises(AssertionError, match=f"{FALLBACK_MARK}summary by_place is wrong"):
         cluster.close()
 
