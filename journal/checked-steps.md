@@ -45,14 +45,19 @@ Each was put into the program by itself. Only the histories of `test_checked_ste
 
 | Mistake | What failed them |
 |---|---|
-| 7002: hashes for classes and members | Differing cells, and a row without its cell |
-| 7002 for members alone | The same |
+| 7002: hashes for classes | Differing cells of the summary by places |
+| 7002: hashes for members | Differing cells, a row without its cell, and summaries that are not built |
+| 7002: both | As for members, since the summaries with those labels are then not built |
 | 7005: any version's files are read | Differing cells of the summary of the dropped column |
 | 7006: places are not compared | Differing cells of the summary of prices |
 | A step never notes a spread | The check of the facts |
 | A misspelt column in the query of changed rows | An unexpected fallback. Upkeep used to excuse all errors of class 42 |
 
-The history that finds 7005 clones a table, changes a column, compacts and restores. It was written with that bug in mind, though not for one column.
+The history that finds 7005 clones a table, changes a column, compacts and restores, so it was written with that bug in mind. It races with
+upkeep's first look at the clone. Its first form had one such chance, and missed the mistake in one run of two. It now has four.
+
+With hashes of four bits, eleven suites of summaries and a run under faults gave no other answer or state. Four tests of `test_small_steps.py` then fail their count of small
+steps, since cells that share an ID with one in doubt need a large step. So CI runs only two random histories that way.
 
 ## What it cost
 

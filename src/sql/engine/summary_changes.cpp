@@ -8,7 +8,7 @@
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
 #include "catalog/stored_places.h"
-#include "sql/bind/compared_values.h"
+#include "sql/compared_values.h"
 #include "sql/engine/summary_difference.h"
 #include "sql/engine/summary_pieces.h"
 #include "sql/hidden_columns.h"
@@ -102,6 +102,7 @@ std::optional<Probe> ChangedRows(const SummaryTarget& target, const StateName& s
     listed.columns.push_back(catalog::ColumnWithId(target.definition().columns, id));
   const std::vector<catalog::pb::Column> read = catalog::AsStored(std::move(listed)).columns;
   std::vector<std::string> compared;
+  compared.reserve(read.size());
   for (const catalog::pb::Column& column : read) compared.push_back(TextsToCompare(column, TextOfColumn(column.id())));
   Probe query;
   std::vector<std::string> sides;

@@ -122,6 +122,7 @@ Integers SummaryTarget::Fetch(const Probe& query) const {
   while (duckdb::DataChunk* chunk = cursor->NextChunk()) {
     chunk->Flatten();
     std::vector<std::span<int64_t>> columns;
+    columns.reserve(chunk->ColumnCount());
     for (size_t column = 0; column < chunk->ColumnCount(); ++column) columns.push_back(IntegersIn(*chunk, column));
     for (size_t row = 0; row < chunk->size(); ++row) {
       for (const std::span<int64_t> column : columns) values.push_back(column[row]);

@@ -1,4 +1,4 @@
-#include "sql/bind/compared_values.h"
+#include "sql/compared_values.h"
 
 #include <fmt/format.h>
 
