@@ -4,7 +4,7 @@ import re
 from collections import Counter
 from contextlib import contextmanager
 
-# These go into a cluster's environment. See docs/inside/testing.md.
+# These go into a cluster's environment. See docs/inside/summaries.md.
 CHECK_EACH_STEP = {"VARVE_TEST_CHECK_STATES": "each_step"}
 SHORT_HASHES = {"VARVE_TEST_HASH_BITS": "4"}
 

@@ -21,9 +21,10 @@
 #include "sql/bind/changed_files.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/source_recorder.h"
+#include "sql/bind/text_shape.h"
 #include "sql/bind/view_sources.h"
-#include "sql/compared_values.h"
 #include "sql/hidden_columns.h"
+#include "sql/kernels/pipeline.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parse/grammar.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -209,6 +210,13 @@ duckdb::unique_ptr<duckdb::TableRef> BindTableChanges(duckdb::ClientContext& con
 }
 
 }  // namespace
+
+std::string TextsToCompare(const catalog::pb::Column& column, const std::string& value) {
+  std::string texts = value;
+  if (kernels::HasLookalikes(embedded::ParseType(column.type()))) texts += fmt::format(", {}::VARCHAR", value);
+  if (embedded::TextLength::Of(column) == kBpchar) texts += fmt::format(", [{}]::VARCHAR", value);
+  return texts;
+}
 
 void RegisterTableChanges(duckdb::ExtensionLoader& loader) {
   duckdb::TableFunction changes("table_changes", {LogicalType::VARCHAR, LogicalType::ANY, LogicalType::ANY}, nullptr);

@@ -8,7 +8,7 @@
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
 #include "catalog/stored_places.h"
-#include "sql/compared_values.h"
+#include "sql/bind/table_changes.h"
 #include "sql/engine/summary_difference.h"
 #include "sql/engine/summary_pieces.h"
 #include "sql/hidden_columns.h"

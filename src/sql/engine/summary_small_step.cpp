@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "catalog/find_column.h"
-#include "sql/compared_values.h"
+#include "sql/bind/table_changes.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/held_rows.h"
