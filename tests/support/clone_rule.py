@@ -27,7 +27,7 @@ class Origin:
 class Table:
     name: str
     origins: tuple = ()
-    changed_in: int = 0
+    changed_in: int = 0  # A drop counts too, since a clone that races it cannot tell what came before.
     dropped_in: int = 0
     heir: int | None = None
 
@@ -107,7 +107,8 @@ class CloneRule:
 
     def drop(self, name, heir=None):
         if (identity := self.live.pop(name, None)) is not None:
-            self.tables[identity] = replace(self.tables[identity], dropped_in=self.version + 1, heir=heir)
+            now = self.version + 1
+            self.tables[identity] = replace(self.tables[identity], changed_in=now, dropped_in=now, heir=heir)
         return identity
 
     def create(self, name, origins=()):

@@ -280,7 +280,9 @@ void CloneOrigins::Collect(const Tables& tables) {
     if (table && table->horizon() < naming.to) kept.insert({naming.table, HashOf(naming.name)});
   }
   std::erase_if(origins_, [&](const Origin& origin) {
-    return !kept.contains(origin.clone) || !(kept.contains(origin.source_then) || kept.contains(origin.source_now));
+    const bool may_return = origin.awaits != 0 && kept.contains(origin.awaits);
+    return !kept.contains(origin.clone) ||
+           !(may_return || kept.contains(origin.source_then) || kept.contains(origin.source_now));
   });
 }
 

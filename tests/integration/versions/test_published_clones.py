@@ -1,7 +1,6 @@
 """A clone may not take the place of its source if both have changed since it was made."""
 
 import itertools
-import os
 import random
 
 import psycopg
@@ -199,7 +198,7 @@ def random_statement(choose, clones):
     )
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("VARVE_CLONE_SEEDS", "3"))))
+@pytest.mark.parametrize("seed", [0, 5, 11])  # Release 0.5.0 fails the last two.
 def test_random_names_are_refused_just_where_that_is_due(db, seed):
     choose, clones, due = random.Random(seed), CloneRule(), 0
     clones.follow("CREATE TABLE a (n INT)")
