@@ -1,5 +1,7 @@
 #include "coordinator/session/recorded_text.h"
 
+#include <absl/strings/match.h>
+
 #include "base/error.h"
 #include "catalog/names.h"
 #include "sql/engine/row_buffer.h"
@@ -48,6 +50,15 @@ std::optional<std::string> TextWithoutSecret(const sql::Statement& statement, co
   const std::string& name = user->change.name();
   return fmt::format("{}{}{} SET {} = '***'", definition->tag, name.empty() ? "" : " ", name,
                      user->change.setting().name());
+}
+
+std::string TextOfRefused(std::string_view text, const Settings& settings) try {
+  // Refusals of queries must stay cheap.
+  if (!absl::StartsWithIgnoreCase(text, "set") && !absl::StartsWithIgnoreCase(text, "alter")) return std::string(text);
+  const sql::Statement statement = sql::Parse(text, settings.dialect()).at(0);
+  return TextWithoutSecret(statement, settings).value_or(statement.text);
+} catch (const Error&) {
+  return std::string(text.substr(0, text.find_first_of("'$")));
 }
 
 std::string TextOfCommit(const sql::Statement& statement, const Settings& settings) {

@@ -13,6 +13,9 @@ namespace varve::coordinator {
 // setting that is named like a secret or does not exist, since other systems set passwords and keys in that way.
 std::optional<std::string> TextWithoutSecret(const sql::Statement& statement, const Settings& settings);
 
+// Gives that text for a statement that is refused before it begins, and may not have been parsed.
+std::string TextOfRefused(std::string_view text, const Settings& settings);
+
 // Gives the text for sys.history, which also lacks the rows that an INSERT or a MERGE lists after VALUES.
 std::string TextOfCommit(const sql::Statement& statement, const Settings& settings);
 

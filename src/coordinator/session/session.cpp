@@ -309,7 +309,7 @@ void Session::NoteWaitForThread(Duration wait, pgwire::Pass pass) {
 }
 
 void Session::NoteRefusal(std::string_view text, const Error& reason) {
-  const auto run = NewRun(text);
+  const auto run = NewRun(TextOfRefused(text, settings()));
   run->NoteWaitForThread(std::exchange(wait_for_thread_, 0s));
   run->End(reason.code());
 }
