@@ -196,3 +196,23 @@ def test_a_running_cluster_finds_no_difference_in_right_states(make_cluster):
             db.execute(f"INSERT INTO sales {lines(shop, shop + 9)}")
             wait_until(lambda checks=checks: count(cluster, "summary_checks") > checks, "a check")
         assert count(cluster, "summary_differences") == 0
+
+
+def test_the_rounding_of_floats_is_no_difference(make_cluster):
+    cluster = make_cluster()
+    rows = """SELECT n, n % 7 AS shop, CASE WHEN n % 7 > 0 THEN sin(n) * 10.0::float8 ^ (n % 17) END AS x,
+        cos(n)::real AS y FROM generate_series({}, {}) g(n)"""
+    with cluster.connect() as db:
+        db.execute(f"""CREATE TABLE t AS {rows.format(1, 50000)};
+            CREATE SUMMARY sums AS SELECT sum(x), sum(y), sum(x * y), min(x), max(y) FROM t GROUP BY shop""")
+        for write in [
+            f"INSERT INTO t {rows.format(50001, 50500)}",
+            "INSERT INTO t SELECT -n, shop, -x, -y FROM t WHERE shop = 1",
+            "INSERT INTO t VALUES (0, 2, 'NaN', 0), (0, 3, 'Infinity', 1), (0, 4, '-0', '-Infinity')",
+            "DELETE FROM t WHERE n % 100 = 1",
+        ]:
+            db.execute("OPTIMIZE t")
+            db.execute(write)
+        db.execute("OPTIMIZE t")
+        assert count(cluster, "summary_checks") >= 4
+        assert count(cluster, "summary_differences") == 0
