@@ -57,10 +57,9 @@ class Pass {
 struct Claim {
   enum class Kind {
     kOther,       // It is not known to be a lone query of tables, so it is never held back or refused unparsed.
-    kQuery,       // The shape of this query has been at a warehouse before.
+    kQuery,       // The shape of this query has been at a warehouse before, or parsing has shown what it is.
     kLightQuery,  // There it cost little.
     kSeenQuery,   // This very text has been answered, so its result may be kept.
-    kNewQuery,    // Only parsing has shown that it is a lone query of tables. It joins its user's longest lane.
   };
 
   std::shared_ptr<Gate> gate;  // Null if the backend has no warehouses.

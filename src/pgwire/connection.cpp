@@ -186,7 +186,7 @@ void Connection::Serve(Duration waited, Pass pass) {
   const bool passes_line = claim_.kind == Claim::Kind::kOther && claim_.gate && claim_.gate->stands;
   if (passes_line && drained_ && conversation_->NextIsLoneScan()) {
     Claim claim = claim_;
-    claim.kind = Claim::Kind::kNewQuery;
+    claim.kind = Claim::Kind::kQuery;
     const std::lock_guard lock(mutex_);
     return Queue(claim, waited);
   }

@@ -35,11 +35,12 @@ WaitingRoom::Id WaitingRoom::Add(const Claim& claim, Instant now) {
     line.longest_in_rush = 0;
     line.stands = false;
   }
-  Enlist(id, line, {claim.user, claim.kind == Claim::Kind::kNewQuery ? LongestLaneOf(claim.user, line) : claim.kind});
+  const bool joins_longest = line.stands && claim.kind == Claim::Kind::kQuery;
+  Enlist(id, line, {claim.user, joins_longest ? LongestLaneOf(claim.user, line) : claim.kind});
   return id;
 }
 
-// In a lane of its own, a rare kind of query would never be refused, however many of its user's others are.
+// In a lane of its own, a rare dear query would never be refused, however many of its user's cheap ones are.
 Claim::Kind WaitingRoom::LongestLaneOf(uint64_t user, const Line& line) {
   using enum Claim::Kind;
   return std::ranges::max({kQuery, kLightQuery, kSeenQuery}, {}, [&](Claim::Kind kind) {

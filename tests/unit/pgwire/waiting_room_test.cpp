@@ -80,11 +80,11 @@ TEST_F(WaitingRoomTest, AStandingLineIsCutToWhatStartsInTimeAndRecoversAtOnce) {
   EXPECT_EQ(gate_->waiting, 0U);
 }
 
-TEST_F(WaitingRoomTest, AQueryOfANewShapeIsRefusedLikeItsUsersOthers) {
+TEST_F(WaitingRoomTest, ADearQueryIsRefusedLikeItsUsersOthers) {
   Flow(8s, 4000, 1000);
   EXPECT_TRUE(gate_->stands);
-  const Id bobs = Add(kBob, 1, kNewQuery);
-  const Id adas = Add(kAda, 1, kNewQuery);
+  const Id bobs = Add(kBob, 1, kQuery);
+  const Id adas = Add(kAda, 1, kQuery);
   Pass(0s);
   EXPECT_TRUE(refused_.contains(adas));
   EXPECT_FALSE(refused_.contains(bobs));
