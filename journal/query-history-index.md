@@ -41,8 +41,19 @@ Ages are counted on the log's clock. A logged setting that a majority of replica
 hand lack that flag today, so an upgrade would have cut a history of a year to 30 days. Instead, each segment keeps the retention under which it was saved, and a
 sweeper goes by the longer of that and its own. The price is that lowering the flag shortens nothing that is there. A `DELETE` does that.
 
+A first version left the life of a database's first segment unset, since the first index is made from a listing. The next sweeper then gave it its own short
+flag, which a repeated test showed. A writer now sets the life of its own segments, and any other listed one gets at least 30 days.
+
 Reads no longer hide statements by their age. A statement that was hidden but stored could not be deleted.
 
 ## What it costs
 
-See the files of those bugs.
+One coordinator on a store with a latency of 27 ms ran a statement and then read or deleted it, on a crowded machine. The two programs took turns, and each figure
+is a median in seconds.
+
+| | 0.5.0 | With the index |
+|---|--:|--:|
+| `count(*)` | 0.43, 0.37, 0.37 | 0.20, 0.24, 0.19 |
+| A `DELETE` | 0.80, 0.63, 0.65 | 0.60, 0.39, 0.56 |
+
+A large history was not timed. The store must now honour `If-Match` on writes, which 0.5.0 did not ask of it.

@@ -9,6 +9,8 @@
   from the folded one.
 - **Failed:** owing only the masks that existed at the start, while still following the table. It took 64 passes again,
   since each correction steps from its predecessor's state, and so overtakes the folded one.
+- **Result:** beside a correction every 100 ms, a `VACUUM` of a million rows took 3 s, and the store grew by three times
+  the summary's size.
 - **Cost:** if corrections overtake an `OPTIMIZE`, the serving state keeps its masks.
 - **Test:** `test_corrections_beside_it_cost_no_further_passes` in
   tests/integration/derived/test_upkeep_of_statements.py.

@@ -13,6 +13,8 @@ namespace {
 using Run = pb::HistoryIndex::Run;
 
 constexpr int64_t kLastHour = 99'999'999;
+// A listing does not tell under which flag a segment was saved, and the first node to sweep may have a mistyped one.
+constexpr Duration kLeastRetentionOfListed = 30 * 24h;
 
 auto KeysOf(const Run& run) {
   return std::views::iota(run.first(), run.last() + 1) | std::views::transform([&run](uint64_t number) {
@@ -129,7 +131,9 @@ bool HistoryIndex::Open(HistoryWriter writer, const SegmentName& name, SegmentLi
   // An index that was made from a listing may have the segment already.
   if (Find(key) == nullptr) Add(name, life);
   for (Run& run : *stored_.mutable_runs()) {
-    if (after_failure && run.process() == name.process && run.hour() == name.hour) run.set_may_repeat(true);
+    if (run.process() != name.process) continue;
+    if (LifeOf(run) == SegmentLife()) SetLife(run, life);
+    if (after_failure && run.hour() == name.hour) run.set_may_repeat(true);
   }
   for (pb::HistoryIndex::Open& earlier : *stored_.mutable_open()) {
     if (after_failure && earlier.writer() == writer) earlier.set_is_abandoned(true);
@@ -192,7 +196,7 @@ bool HistoryIndex::Expire(SegmentLife now) {
   for (Run& run : *stored_.mutable_runs()) {
     const SegmentLife life = LifeOf(run);
     if (life == SegmentLife()) {
-      SetLife(run, now);
+      SetLife(run, {now.saved_by, std::max(now.retention, kLeastRetentionOfListed)});
       has_changed = true;
     } else if (!run.is_expired() && now.saved_by - life.saved_by > std::max(life.retention, now.retention)) {
       run.set_is_expired(true);

@@ -110,6 +110,18 @@ TEST_F(QueryArchiveTest, AgesGoByTheLogsClockAndByTheLongerRetention) {
   EXPECT_EQ(Objects().size(), 1);
 }
 
+TEST_F(QueryArchiveTest, AShortFlagExpiresNeitherTheFirstSegmentNorAListedOne) {
+  Add("first");
+  archive_.Save();
+  const HistorySegments segments(store_);
+  for (int round = 0; round < 2; ++round) {
+    segments.Sweep({1h, 1s});
+    segments.Sweep({40h, 1s});
+    EXPECT_EQ(Read(), Ids{"first"});
+    store_->Delete({kHistoryIndexKey});
+  }
+}
+
 TEST_F(QueryArchiveTest, OnlyWhoeverHasMissedADeletionDropsStatements) {
   QueryArchive absent(store_, OptionsOf(2, 48h));
   QueryArchive never_saved(store_, OptionsOf(3, 48h));
