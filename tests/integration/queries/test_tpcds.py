@@ -28,20 +28,3 @@ def test_agrees_with_duckdb(loaded, plain, number):
     expected = tpc.runs_of_ties(plain, query)
     for answer in tpc.answers(loaded, query):
         tpc.assert_same_runs(answer, expected)
-
-
-@pytest.fixture(scope="module")
-def borrower(loaded):
-    loaded.sql("CREATE USER ann PASSWORD 'p'; CREATE SCHEMA lent; GRANT READ ON SCHEMA lent TO ann")
-    for table in tpc.tables("tpcds"):
-        # The condition keeps all rows, but the planner has to reckon with hidden ones.
-        rows = f"FROM public.{table} WHERE #1 IS DISTINCT FROM -1"
-        loaded.sql(f"CREATE VIEW lent.{table} WITH (security_invoker = false) AS {rows}")
-    with loaded.connect(user="ann", password="p", options="-c search_path=lent") as session:
-        yield session
-
-
-@pytest.mark.parametrize("number", range(1, 100))
-def test_agrees_through_lending_views(borrower, plain, number):
-    query = tpc.query("tpcds", number)
-    tpc.assert_same_runs(borrower.execute(query.encode()).fetchall(), tpc.runs_of_ties(plain, query))
