@@ -10,7 +10,6 @@ from xml.etree import ElementTree
 
 from bench.harness.portal.costs import markdown
 from bench.record.write_costs import cpu_seconds
-from tests.support.bucket import Bucket
 from tests.support.s3 import stand_in_request
 from tools.local_cluster import Cluster
 
@@ -55,7 +54,8 @@ def multiply(cluster: Cluster, rows: int) -> int:
     copies = range(rows // real)
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(copy, copies))
-    Bucket(cluster, "varve").delete("db/meta/history-index")  # The next one takes in the copies.
+    # An index that cannot be read is made anew from a listing, which takes in the copies.
+    stand_in_request(cluster, "PUT", "/varve/db/meta/history-index", body=b"outdated")
     return len(copies) * sum(map(len, segments))
 
 

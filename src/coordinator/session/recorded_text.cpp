@@ -21,21 +21,21 @@ bool MayBeSecret(const std::string& setting, Settings trial) try {
 std::string WithoutRows(std::string_view text) {
   const std::vector<sql::Token> tokens = sql::Tokenize(text);
   std::string kept;
-  const char* copied_to = text.data();
+  std::string_view uncopied = text;
   for (sql::TokenReader reader(tokens, text); !reader.AtEnd();) {
     if (!reader.At({"values", "("})) {
       if (!reader.Accept({"("})) reader.Skip();
       continue;
     }
     reader.Skip();
-    kept.append(copied_to, reader.Rest().data()).append("...");
+    kept.append(uncopied.substr(0, uncopied.size() - reader.Rest().size())).append("...");
     do reader.Skip();
     while (reader.At({",", "("}) && reader.Accept({","}));
     if (reader.AtEnd()) return kept;
-    copied_to = reader.Rest().data();
+    uncopied = reader.Rest();
     if (!reader.At({")"})) kept += ' ';
   }
-  return kept.append(copied_to, text.end());
+  return kept.append(uncopied);
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ std::vector<pb::QueryRecord> RecordsIn(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   const std::string content(std::istreambuf_iterator<char>(file), {});
   std::vector<pb::QueryRecord> records;
-  for (std::string_view rest = content; std::optional<pb::QueryRecord> record = TakeRecord(rest);)
-    records.push_back(*std::move(record));
+  std::string_view rest = content;
+  while (std::optional<pb::QueryRecord> record = TakeRecord(rest)) records.push_back(*std::move(record));
   return records;
 }
 
