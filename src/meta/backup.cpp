@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <deque>
+#include <ranges>
+#include <set>
 
 #include "base/crypto.h"
 #include "base/in_parallel.h"
@@ -79,12 +81,29 @@ void RequireUnused(ObjectStore& target) {
   if (!target.List(std::string(kSlotPrefix), "", 1).empty() || target.Get(FirstMarker())) throw NotEmpty();
 }
 
-// Replicas refuse a store that has the claim and no log yet.
-void Claim(ObjectStore& target, const std::string& source) {
-  const bool empty = target.List("", "", 1).empty();
-  if (empty ? !CreateOnce(target, kCopySourceKey, source) : target.Get(kCopySourceKey) != source) throw NotEmpty();
-  RequireUnused(target);
+// Replicas refuse a store that has the claim and no log yet. Gives the claim that stands, which may be another run's.
+std::string Claim(ObjectStore& target, const std::string& claim) {
+  if (target.List("", "", 1).empty() && CreateOnce(target, kCopySourceKey, claim)) return claim;
+  return target.Get(kCopySourceKey).value_or("");
 }
+
+Slot EndOfSegment(Slot slot) { return (slot / LogSizes().segment_slots + 1) * LogSizes().segment_slots - 1; }
+
+// Requests of the database that a restore replaces may still reach the store. So the new log begins above all of that
+// one's slots, where its late slots, seals, markers, checkpoints and deletions count as the truncated past. The present
+// time in microseconds is such a number: no log begins above its own time, or takes a slot in each microsecond.
+Slot SlotAboveEarlierLogs(Slot backed_up) {
+  constexpr Slot kLeadIfClockIsBehind = Slot{1} << 32;
+  const auto now = static_cast<Slot>(std::max<int64_t>(WallNow().time_since_epoch().count(), 0));
+  return EndOfSegment(now > backed_up ? now : backed_up + kLeadIfClockIsBehind);
+}
+
+// A restore's claim names the backup, and the slot of its checkpoint. All runs must agree on that slot, or a late
+// one's checkpoint would hide what the new database has logged.
+std::string ClaimOfRestore(const std::string& summary, Slot slot) { return NumberedKey(summary + "\n", slot); }
+
+// Gives 0 unless the claim is that of a restore of this backup.
+Slot ClaimedSlot(const std::string& summary, const std::string& claim) { return KeyNumber(summary + "\n", claim); }
 
 bool IsListed(const DataFile& file, const std::vector<ObjectInfo>& listing) {
   const std::string key = catalog::DataKey(file.id());
@@ -146,13 +165,33 @@ uint64_t BytesOf(const std::vector<DataFile>& files) {
   return std::ranges::fold_left(files | std::views::transform(&DataFile::bytes), uint64_t{0}, std::plus());
 }
 
-void PinTables(catalog::Snapshot& snapshot, catalog::Version version) {
-  for (const catalog::TableDefinition& table : snapshot.ListTables(version)) snapshot.FindTable(table.name, version);
+// Gives false if it has left retention. Its files may be there all the same, and the copy fails if one is not.
+bool Pin(catalog::Snapshot& snapshot, catalog::TableId table, catalog::Version version) try {
+  return snapshot.FindTableById(table, version) != nullptr;
+} catch (const Error& error) {
+  if (error.code() != sqlstate::kVersionExpired) throw;
+  return false;
+}
+
+// Tags need pins too, since one may be dropped while its files are being copied. Every pin goes into the log at each
+// round, so a table gets only one for all the versions in which it is the same.
+void PinTables(catalog::Snapshot& snapshot, const catalog::Catalog& catalog) {
+  const std::set<catalog::Version> tagged = catalog.state().tags->SparedVersions(catalog.slot());
+  for (const auto& [id, history] : catalog.state().tables.all()) {
+    std::optional<catalog::Version> pinned_change;
+    const auto pin = [&](catalog::Version version) {
+      const auto table = history.At(version);
+      if (table && table->last_change() != pinned_change && Pin(snapshot, id, version))
+        pinned_change = table->last_change();
+    };
+    pin(catalog.version());
+    if (history.IsLasting()) std::ranges::for_each(tagged | std::views::reverse, pin);
+  }
 }
 
 // It names no replicas, so any may adopt it, and ends a segment, so that the log goes on in one without a marker.
 Checkpoint CheckpointOf(catalog::Catalog catalog) {
-  while ((catalog.slot() + 1) % LogSizes().segment_slots != 0) catalog.Apply(catalog.slot() + 1, {});
+  while (catalog.slot() != EndOfSegment(catalog.slot())) catalog.Apply(catalog.slot() + 1, {});
   return {.catalog = std::move(catalog)};
 }
 
@@ -201,8 +240,9 @@ catalog::Catalog LoadCatalog(ObjectStore& backup, const std::string& summary) {
 
 // Whether the target has nothing but what a restore of this backup writes, and all of that whole. It is only read.
 bool IsUnusedRestore(ObjectStore& target, ObjectStore& backup, const std::string& summary,
-                     const std::vector<DataFile>& files, Slot slot) try {
-  if (target.Get(kCopySourceKey) != summary || target.Get(FirstMarker()) != EncodeMarker()) return false;
+                     const std::vector<DataFile>& files) try {
+  const Slot slot = ClaimedSlot(summary, target.Get(kCopySourceKey).value_or(""));
+  if (slot == 0 || target.Get(FirstMarker()) != EncodeMarker()) return false;
   absl::flat_hash_set<std::string> expected = KeysOf(files);
   expected.insert({kCopySourceKey, FirstMarker(), NumberedKey(kCheckpointPrefix, slot)});
   // An interrupted run may have left parts of its own.
@@ -262,12 +302,11 @@ Copied BackUp(Client& client, ObjectStore& database, ObjectStore& target) {
   }
   catalog::Catalog catalog = client.CopyCatalog();
   const auto snapshot = client.PinEvenUnleased("backup", PinScope::kTablesRead, never);
-  PinTables(*snapshot, catalog.version());
-  // A tag may be dropped while its files are being copied.
-  for (const auto& [name, tag] : catalog.state().tags->all()) PinTables(*snapshot, tag.version());
+  PinTables(*snapshot, catalog);
   const std::vector<DataFile> files = catalog.LiveAndTaggedFiles();
 
-  Claim(target, store::DatabaseId(database));
+  if (const std::string id = store::DatabaseId(database); Claim(target, id) != id) throw NotEmpty();
+  RequireUnused(target);
   CopyMissing(database, files, target);
   const Copied copied{catalog.version(), files.size(), BytesOf(files)};
   catalog.ForgetAllButPresent();
@@ -291,21 +330,23 @@ Copied BackUp(Client& client, ObjectStore& database, ObjectStore& target) {
 Copied Restore(ObjectStore& backup, ObjectStore& target) {
   const std::optional<std::string> summary = backup.Get(kSummaryKey);
   if (!summary) throw Error(sqlstate::kUndefinedObject, "there is no complete backup at that location");
-  Checkpoint checkpoint = CheckpointOf(LoadCatalog(backup, *summary));
-  checkpoint.catalog.BeginAtPresent();
-  const Slot slot = checkpoint.catalog.slot();
-  const std::vector<DataFile> files = checkpoint.catalog.LiveAndTaggedFiles();
+  catalog::Catalog catalog = LoadCatalog(backup, *summary);
+  const std::vector<DataFile> files = catalog.LiveAndTaggedFiles();
   RequireAll(backup, files);
 
-  const Copied copied{checkpoint.catalog.version(), files.size(), BytesOf(files)};
+  const Copied copied{catalog.version(), files.size(), BytesOf(files)};
   // A run that was killed after its last write could not say that it had finished.
-  if (IsUnusedRestore(target, backup, *summary, files, slot)) return copied;
-  Claim(target, *summary);
+  if (IsUnusedRestore(target, backup, *summary, files)) return copied;
+  const std::string claim = Claim(target, ClaimOfRestore(*summary, SlotAboveEarlierLogs(catalog.slot())));
+  const Slot slot = ClaimedSlot(*summary, claim);
+  if (slot <= catalog.slot() || slot != EndOfSegment(slot)) throw NotEmpty();
+  RequireUnused(target);
+  catalog.BeginAtPresent(slot);
   CopyMissing(backup, files, target);
   RequireUnused(target);
   DirectCalls direct(target);
   StoredCheckpoints checkpoints({}, direct.calls(), {});
-  direct.Run(checkpoints.Save(std::move(checkpoint), RandomId()));
+  direct.Run(checkpoints.Save(CheckpointOf(std::move(catalog)), RandomId()));
   if (checkpoints.slot() != slot) throw NotKept();
   target.Put(FirstMarker(), EncodeMarker());
   return copied;

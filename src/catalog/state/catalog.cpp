@@ -259,7 +259,12 @@ void Catalog::ForgetAllButPresent() {
   for (const FileId file : Condemned(SIZE_MAX)) state.files.Forget(file);
 }
 
-void Catalog::BeginAtPresent() { state_->tables.set_first_version(version()); }
+void Catalog::BeginAtPresent(Slot slot) {
+  VARVE_CHECK(slot >= state_->slot);
+  state_->slot = slot;
+  state_->tables.set_first_version(version());
+  state_->timeline.BeginGap();
+}
 
 Slot Catalog::slot() const { return state_->slot; }
 Version Catalog::version() const { return state_->timeline.version(); }

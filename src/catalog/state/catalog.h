@@ -36,8 +36,9 @@ class Catalog {
   // For a copy that starts a new database: closes all leases, and drops every derived file and each past
   // version that has no tag.
   void ForgetAllButPresent();
-  // From now on earlier versions without a tag are refused, even of a table that has not changed since.
-  void BeginAtPresent();
+  // For a restore, whose log goes on after `slot`. From now on earlier versions without a tag are refused, even of a
+  // table that has not changed since, and so are the times from this copy until that log's first timestamp.
+  void BeginAtPresent(Slot slot);
 
   Slot slot() const;
   Version version() const;

@@ -12,6 +12,8 @@ namespace {
 // More than rounds are apart by default, and than clocks that are kept right differ.
 constexpr Duration kLeastJump = 2min;
 constexpr size_t kMaxJumps = 32;
+// A gap that has not ended is saved as a doubt with this end.
+constexpr int64_t kNoEnd = INT64_MAX;
 
 }  // namespace
 
@@ -23,8 +25,14 @@ Timeline::Timeline(const pb::SavedTimeline& saved)
     jumps_.push_back({Timestamp(Duration(one.from_us())), Timestamp(Duration(one.to_us()))});
   is_ahead_ = saved.is_ahead();
   for (const auto& one : saved.misdated()) misdated_.push_back({Timestamp(Duration(one.since_us())), one.last()});
-  for (const auto& one : saved.doubts())
-    doubts_.Push({Timestamp(Duration(one.since_us())), Timestamp(Duration(one.until_us()))});
+  for (const auto& one : saved.doubts()) {
+    const Timestamp since{Duration(one.since_us())};
+    if (one.until_us() == kNoEnd) {
+      gap_since_ = since;
+    } else {
+      doubts_.Push({since, Timestamp(Duration(one.until_us()))});
+    }
+  }
 }
 
 void Timeline::Save(pb::SavedTimeline& saved) const {
@@ -54,6 +62,11 @@ void Timeline::Save(pb::SavedTimeline& saved) const {
     out.set_since_us(one.since.time_since_epoch().count());
     out.set_until_us(one.until.time_since_epoch().count());
   }
+  if (gap_since_) {
+    auto& out = *saved.add_doubts();
+    out.set_since_us(gap_since_->time_since_epoch().count());
+    out.set_until_us(kNoEnd);
+  }
 }
 
 void Timeline::NoteShownBy(Timestamp time) {
@@ -62,7 +75,13 @@ void Timeline::NoteShownBy(Timestamp time) {
   if (doubts_.empty() || doubts_.back().until < time) doubts_.Push({time_, time});
 }
 
+void Timeline::BeginGap() { gap_since_ = gap_since_.value_or(time_); }
+
 void Timeline::NoteWallClock(Timestamp reading) {
+  if (gap_since_ && reading != Timestamp()) {
+    doubts_.Push({*gap_since_, doubts_.empty() ? reading : std::max(reading, doubts_.back().until)});
+    gap_since_.reset();
+  }
   if (reading > time_) {
     is_ahead_ = false;
     if (reading <= time_ + kLeastJump || time_ == Timestamp()) return;
@@ -108,6 +127,8 @@ Version Timeline::AgedBy(Duration age) const {
 }
 
 Version Timeline::VersionAt(Timestamp time) const {
+  // A reader first waits for a slot at or past its time, and that slot ends the gap.
+  VARVE_CHECK(!gap_since_ || time <= *gap_since_);
   const size_t count = commit_times_.CountLeading([&](Timestamp committed) { return committed <= time; });
   if (count == 0 && first_timed() > 1) {
     throw Error(sqlstate::kVersionExpired,
@@ -126,9 +147,16 @@ Version Timeline::VersionAt(Timestamp time) const {
   const size_t begun = doubts_.CountLeading([&](const Doubt& one) { return one.since < time; });
   if (begun > 0 && time < doubts_[begun - 1].until) {
     const Doubt& doubt = doubts_[begun - 1];
+    // Only a gap can begin at a time that has no commit.
+    if (count == 0 || commit_times_[count - 1] < doubt.since) {
+      throw Error(sqlstate::kInvalidParameter,
+                  "that time is ambiguous, since this database was restored from a backup of {:%F %T} UTC and began to "
+                  "serve at {:%F %T} UTC; name a time after that, or a version",
+                  doubt.since, doubt.until);
+    }
     throw Error(sqlstate::kInvalidParameter,
                 "that time is ambiguous, since reads may have missed the commit of {:%F %T} UTC until {:%F %T} UTC, "
-                "as in an outage or a crash; name a time outside those two, or a version from sys.history",
+                "as in an outage, a crash or a restore; name a time outside those two, or a version from sys.history",
                 doubt.since, doubt.until);
   }
   return version;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -30,6 +31,8 @@ class Timeline {
   void NoteShownBy(Timestamp time);
   // Takes a slot's timestamp, before its commits.
   void NoteWallClock(Timestamp reading);
+  // Another log may have served from time() until the next slot's timestamp, so the times between are in doubt.
+  void BeginGap();
   // The new version's timestamp is then time().
   Version Commit(Timestamp proposed);
   // No later commit will have a timestamp at or before `time`.
@@ -38,7 +41,7 @@ class Timeline {
 
   // The last version that is known to have been committed at least `age` ago.
   Version AgedBy(Duration age) const;
-  // Throws 72000 if that time is forgotten, and 22023 if a wrong clock or a late commit has put it in doubt.
+  // Throws 72000 if that time is forgotten, and 22023 if a wrong clock, a late commit or a gap puts it in doubt.
   Version VersionAt(Timestamp time) const;
 
   void ForgetAgesOver(Duration age);
@@ -65,6 +68,7 @@ class Timeline {
   };
 
   // A commit is dated `since`, but reads may have missed it until `until`, as when the store was away meanwhile.
+  // A gap that has ended is one too.
   struct Doubt {
     Timestamp since;
     Timestamp until;
@@ -83,6 +87,7 @@ class Timeline {
   bool is_ahead_ = false;    // Of the wall clock, as that came back.
   std::vector<Misdated> misdated_;
   SharedQueue<Doubt> doubts_;  // They are in the order of both their times.
+  std::optional<Timestamp> gap_since_;
 };
 
 }  // namespace varve::catalog
