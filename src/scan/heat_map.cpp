@@ -11,6 +11,13 @@ namespace {
 
 // A column that is hot in fewer than one in so many of a kind's hot files is some analyst's, and not the dashboards'.
 constexpr size_t kLeastShareDivisor = 16;
+// These are what the messages take in memory, with a column's type and a part's description of its file.
+constexpr uint64_t kBytesOfColumn = 112;
+constexpr uint64_t kBytesOfPart = 384;
+
+uint64_t MemoryOf(const pb::HotFile& part) {
+  return kBytesOfPart + kBytesOfColumn * part.columns_size() + sizeof(uint32_t) * part.row_groups_size();
+}
 
 uint32_t CountRowGroups(const pb::HotFile& part) {
   return part.row_groups().empty() ? part.file().row_groups() : part.row_groups_size();
@@ -70,9 +77,11 @@ void HeatMap::NoteRead(const catalog::pb::DataFile& file, uint64_t kind, catalog
   const memory::WorkingFor shared(memory::kNobody);
   const std::lock_guard lock(mutex_);
   pb::HotFile& part = PartOf(file, kind, read.placement_key);
+  bytes_ -= MemoryOf(part);
   part.set_joined(read.joined);
   AddRowGroup(part, read.row_group);
   pb::HotColumn& known = ColumnOf(part, column);
+  bytes_ += MemoryOf(part);
   if (known.type() != type) known.set_type(type);
   if (known.bytes() == 0) known.set_bytes(bytes());
   // A worker keeps what it has built from a joined table, so it reads that once however often it is joined.
@@ -84,13 +93,18 @@ void HeatMap::Inherit(const pb::HotFile& file) {
   const std::lock_guard lock(mutex_);
   pb::HotFile& known = PartOf(file.file(), file.kind(), file.placement_key());
   reads_when_cooled_ -= ReadsOf(known);
+  bytes_ -= MemoryOf(known);
   MergeHeat(file, known);
+  bytes_ += MemoryOf(known);
   reads_when_cooled_ += ReadsOf(known);
 }
 
 void HeatMap::Forget(catalog::FileId file) {
   const std::lock_guard lock(mutex_);
-  files_.erase(file);
+  const auto found = files_.find(file);
+  if (found == files_.end()) return;
+  for (const pb::HotFile& part : found->second) bytes_ -= MemoryOf(part);
+  files_.erase(found);
 }
 
 void HeatMap::Cool() {
@@ -106,6 +120,7 @@ void HeatMap::Cool() {
     std::erase_if(parts, [](const pb::HotFile& part) { return ReadsOf(part) < 1; });
   }
   absl::erase_if(files_, [](const auto& entry) { return entry.second.empty(); });
+  CountBytes();
 }
 
 std::vector<pb::HotFile> HeatMap::HotFiles() const {
@@ -146,7 +161,7 @@ uint64_t HeatMap::edition() const {
 }
 
 pb::HotFile& HeatMap::PartOf(const catalog::pb::DataFile& file, uint64_t kind, uint64_t placement_key) {
-  if (files_.size() >= kMostFiles) DropColderHalf();
+  if (files_.size() >= kMostFiles || bytes_ > most_bytes_) DropColderHalf();
   Parts& parts = files_[file.id()];
   if (const auto known = std::ranges::find(parts, placement_key, &pb::HotFile::placement_key); known != parts.end())
     return *known;
@@ -157,6 +172,7 @@ pb::HotFile& HeatMap::PartOf(const catalog::pb::DataFile& file, uint64_t kind, u
   stored.clear_copy_reading();
   stored.clear_region();
   stored.clear_change();
+  bytes_ += MemoryOf(part);
   return part;
 }
 
@@ -166,7 +182,13 @@ void HeatMap::DropColderHalf() {
   for (const auto& [id, parts] : files_)
     ranks.emplace_back(std::ranges::max(parts | std::views::transform(ReadsPerByte)), id);
   std::ranges::nth_element(ranks, ranks.begin() + std::ssize(ranks) / 2);
-  for (const auto& [rank, id] : ranks | std::views::take(ranks.size() / 2)) files_.erase(id);
+  for (const auto& [rank, id] : ranks | std::views::take((ranks.size() + 1) / 2)) files_.erase(id);
+  CountBytes();
+}
+
+void HeatMap::CountBytes() {
+  bytes_ = 0;
+  for (const pb::HotFile& part : files_ | std::views::values | std::views::join) bytes_ += MemoryOf(part);
 }
 
 catalog::pb::Column AsColumn(const pb::HotColumn& hot) {

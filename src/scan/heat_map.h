@@ -27,6 +27,9 @@ class HeatMap {
  public:
   static constexpr size_t kMostFiles = 32'768;
 
+  // It forgets the colder half of its files when they are that many, or take about `most_bytes` of memory.
+  explicit HeatMap(uint64_t most_bytes = UINT64_MAX) : most_bytes_(most_bytes) {}
+
   struct Read {
     uint32_t row_group = 0;
     uint64_t placement_key = 0;
@@ -55,9 +58,12 @@ class HeatMap {
 
   pb::HotFile& PartOf(const catalog::pb::DataFile& file, uint64_t kind, uint64_t placement_key);
   void DropColderHalf();
+  void CountBytes();
 
+  const uint64_t most_bytes_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<catalog::FileId, Parts> files_;
+  uint64_t bytes_ = 0;
   double reads_when_cooled_ = 0;
   uint64_t edition_ = 0;
   uint64_t edition_when_cooled_ = 0;

@@ -51,8 +51,10 @@ void HotNotes::Write(const std::string& worker, std::vector<HotFile> files) cons
   store_.Put(FolderOf(warehouse_) + Digest(worker), Digest(content) + content);
 }
 
-std::vector<HotFile> HotNotes::Read(const Filter& wanted) const {
-  std::vector<store::ObjectInfo> listed = store_.List(FolderOf(warehouse_), "", kMostNotes);
+std::vector<HotFile> HotNotes::Read(const Filter& wanted, const std::vector<std::string>& writers) const {
+  std::vector<store::ObjectInfo> listed;
+  for (const std::string& writer : writers) listed.push_back({.key = FolderOf(warehouse_) + Digest(writer)});
+  if (listed.empty()) listed = store_.List(FolderOf(warehouse_), "", kMostNotes);
   if (listed.empty() && warehouse_ != catalog::kDefaultWarehouse)
     listed = store_.List(FolderOf(catalog::kDefaultWarehouse), "", kMostNotes);
   std::vector<HotNote> notes(listed.size());
@@ -79,7 +81,8 @@ std::vector<HotFile> HotNotes::Read(const Filter& wanted) const {
       scan::MergeHeat(part, merged.try_emplace({part.file().id(), part.placement_key()}, part).first->second);
   }
   try {
-    if (!outdated.empty()) store_.Delete(outdated);
+    // A note that was not listed may only be missing, and its writer may be about to store it.
+    if (!outdated.empty() && writers.empty()) store_.Delete(outdated);
   } catch (const Error& error) {
     spdlog::debug("outdated notes stay for now: {}", error.what());
   }

@@ -18,9 +18,10 @@ class HotNotes {
 
   void Write(const std::string& worker, std::vector<scan::pb::HotFile> files) const;
   // The `wanted` parts in all the warehouse's notes, or in the default one's if it has none, by falling ReadsPerByte.
-  // Deletes the notes that are long outdated. `wanted` is called on several threads.
+  // Deletes the notes that are long outdated. `wanted` is called on several threads. If `writers` names any workers,
+  // only their notes are read.
   using Filter = std::function<bool(const scan::pb::HotFile&)>;
-  std::vector<scan::pb::HotFile> Read(const Filter& wanted) const;
+  std::vector<scan::pb::HotFile> Read(const Filter& wanted, const std::vector<std::string>& writers = {}) const;
 
   // Deletes those of all other warehouses.
   static void KeepOnly(store::ObjectStore& store, const std::vector<std::string>& warehouses);

@@ -65,17 +65,18 @@ void Warmer::Reach(Goal goal) {
   bytes += Pull(shelf_, caller_, std::move(moves), goal.pull);
   if (goal.pull.stop.stop_requested()) return;
   if (goal.on_pulled) goal.on_pulled(bytes);
-  if (goal.wants_noted) FollowNotes(goal.wants_noted, goal.pull.stop);
+  if (goal.wants_noted) FollowNotes(goal.wants_noted, goal.note_writers, goal.pull.stop);
 }
 
-void Warmer::FollowNotes(const PartFilter& wanted, const std::stop_token& stop) {
+void Warmer::FollowNotes(const PartFilter& wanted, const std::vector<std::string>& writers,
+                         const std::stop_token& stop) {
   const Instant began = Now();
   std::vector<HotFile> noted;
   Attempt("read what was hot", [&] {
     const auto cancel = std::make_shared<Cancellation>();
     const std::stop_callback on_stop(stop, [&] { cancel->Cancel(Error(sqlstate::kCanceled, "warming has ended")); });
     const CancelScope scope(cancel);
-    noted = notes_.Read(wanted);
+    noted = notes_.Read(wanted, writers);
   });
   FileSet files;
   for (const HotFile& part : noted) files.insert(part.file().id());
@@ -170,8 +171,15 @@ void Warmer::KeepUp(const std::stop_token& stop) {
       const placement::Key key = scan::KeyOf(part);
       return has_gone(placement::SeedOf(before->serving.OwnerOf(key)->name())) && Owns(key);
     };
-    if (std::ranges::any_of(before->serving.seeds(), has_gone) && known_->wanted > 0)
-      Attempt("fetch what a lost worker had", [&] { Reach({.pull = {.stop = stop}, .wants_noted = is_orphan}); });
+    // Every worker does this, so reading all notes would cost the square of their number for each that goes.
+    std::vector<std::string> gone;
+    for (const Member& member : before->serving.members()) {
+      if (has_gone(placement::SeedOf(member.name()))) gone.push_back(member.name());
+    }
+    if (!gone.empty() && known_->wanted > 0) {
+      Attempt("fetch what a lost worker had",
+              [&] { Reach({.pull = {.stop = stop}, .wants_noted = is_orphan, .note_writers = std::move(gone)}); });
+    }
     if (Now() < next_note) continue;
     WriteNote();
     pause = std::min(2 * pause, kNotePeriod);

@@ -53,11 +53,12 @@ class Warmer {
     std::vector<Move> chosen;  // Those of them that it lacks and has room for.
     PullOptions pull;
     std::function<void(uint64_t pulled_bytes)> on_pulled;
-    PartFilter wants_noted;  // If it is empty, the notes are not read.
+    PartFilter wants_noted;                 // If it is empty, the notes are not read.
+    std::vector<std::string> note_writers;  // If it names any workers, only their notes are.
   };
 
   void Reach(Goal goal);
-  void FollowNotes(const PartFilter& wanted, const std::stop_token& stop);
+  void FollowNotes(const PartFilter& wanted, const std::vector<std::string>& writers, const std::stop_token& stop);
 
   // These are the occasions for it.
   void Join(const std::stop_token& stop);

@@ -1,5 +1,6 @@
 """A warehouse with empty caches fetches what was hot before a query asks, and nothing else."""
 
+import contextlib
 import shutil
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ import pytest
 from tests.support.bucket import Bucket
 from tests.support.cluster import wait_until
 from tests.support.disk_cache import FORM, cached_names
+from tests.support.intercepted_lake import InterceptedLake
 from tests.support.metrics import metrics
 
 pytestmark = pytest.mark.usefixtures("without_reuse")
@@ -166,3 +168,28 @@ def test_scans_that_wait_for_the_store_take_neither_threads_nor_places_from_a_wa
         finally:
             cluster.resume("store")
         assert list(answers) == [[(ROWS,)]] * 40
+
+
+def test_a_shrink_reads_only_the_notes_of_those_that_leave(make_cluster):
+    workers, reads = 6, []
+    with contextlib.closing(InterceptedLake(make_cluster(workers=1))) as lake:
+        cluster = make_cluster(workers=workers, **lake.cluster_options() | {"store": "s3://lake/database"})
+        cluster.sql(f"CREATE TABLE t WITH (file_rows = {ROWS // 60}, auto_compact = false) AS {FILL}")
+        for _ in range(3):
+            bytes_fetched(cluster)
+        cluster.down()
+        noted = len(lake.bucket.list("database/meta/hot/"))
+        assert noted > 2
+
+        def count_reads(request):
+            if request.method == "GET" and request.path.startswith("/lake/database/meta/hot/"):
+                reads.append(request.path)
+
+        lake.intercept = count_reads
+        cluster.up()
+        wait_until(lambda: len(reads) >= workers * noted, "each to read all notes as it joins")
+        reads.clear()
+        cluster.resize(workers - 2)
+        wait_until(lambda: len(reads) >= 2 * (workers - 2), "the others to look for what the two had")
+        assert len(set(reads)) == 2
+        cluster.down()

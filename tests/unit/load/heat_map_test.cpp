@@ -35,6 +35,22 @@ TEST_F(HeatMapTest, AHugeScanNeitherMakesFilesHotNorPushesHotOnesOut) {
   EXPECT_EQ(Hot(), std::set<catalog::FileId>({1}));
 }
 
+TEST_F(HeatMapTest, WideFilesStayWithinItsMemory) {
+  constexpr uint64_t kMostBytes = 1 << 20;
+  HeatMap small(kMostBytes);
+  catalog::pb::DataFile file;
+  file.set_row_groups(1);
+  for (catalog::FileId id = 1; id <= 300; ++id) {
+    file.set_id(id);
+    for (catalog::ColumnId column = 1; column <= 400; ++column)
+      small.NoteRead(file, kKind, column, "BIGINT", {.joined = true}, [] { return 1000; });
+    uint64_t bytes = 0;
+    for (const pb::HotFile& hot : small.HotFiles()) bytes += hot.SpaceUsedLong();
+    ASSERT_GT(bytes, 0);
+    ASSERT_LT(bytes, kMostBytes * 5 / 4);
+  }
+}
+
 TEST_F(HeatMapTest, FilesCoolOnlyWhileOthersAreRead) {
   Scan(1, 1, 16);
   for (int period = 0; period < 100; ++period) heat.Cool();
