@@ -52,5 +52,6 @@ and a healthy cluster copies nothing. It took about 85 lines.
 
 ## What is left
 
-Bugs 288, 2149, 3942, 3960, 4003 and 4271 all say that a finite reserve can be used up. [docs/limits.md](../docs/limits.md#a-full-stores-reserve) states that once. Their tests
-no longer expect a failure: they assert the stated refusal, and most also that added room ends it.
+Bugs 288, 2149, 3942, 3960, 4003 and 4271 all say that a finite reserve can be used up. [docs/limits.md](../docs/limits.md#a-full-stores-reserve) states that once. Bugs 288 and
+2149 stay a stated limit, since the entry of 2149 shows that no safe rule exists. The other four are known issues again. Their tests are expected to
+fail at the refusal, and still check that added room ends it.

@@ -12,4 +12,4 @@
 - **Not chosen:** a least size for the table. A store of many small tables could then not be freed.
 - **Tests:** `test_a_drop_frees_a_store_after_many_drops_that_free_nothing` in tests/integration/store/test_full_store.py.
   `test_changes_of_retention_leave_room_for_a_drop` is expected to fail, at its `DROP`.
-- **Since 0.5.0** what is left is [a stated limit](../the-stores-own-word.md#what-is-left), and the test, under a new name where needed, asserts it.
+- **In 0.5.0** this was called a limit, and the test asserted the fault. Nothing showed that no fix exists, so it is a known issue again.

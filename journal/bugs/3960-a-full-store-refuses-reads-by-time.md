@@ -18,4 +18,4 @@
 - **Tests,** in tests/integration/store/test_full_store.py: `test_access_can_be_ended_after_many_new_schemas` passes unchanged.
   `test_reads_by_time_go_on_in_the_last_room` and `test_access_can_be_ended_in_the_last_room` pass within their shares, and are
   expected to fail past them. Tests of a given share now delete small objects to reach it, since statements would take minutes.
-- **Since 0.5.0** what is left is [a stated limit](../the-stores-own-word.md#what-is-left), and the test, under a new name where needed, asserts it.
+- **In 0.5.0** this was called a limit, and the test asserted the fault. Nothing showed that no fix exists, so it is a known issue again.

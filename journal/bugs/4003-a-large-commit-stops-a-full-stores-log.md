@@ -9,4 +9,4 @@
   propose other bytes under the same number, while the first may still land. That changes the commit protocol, and was not tried.
 - **Test:** `test_a_drop_frees_a_store_after_a_commit_that_is_larger_than_the_reserve` in tests/integration/store/test_full_store.py.
   Its second case is expected to fail.
-- **Since 0.5.0** what is left is [a stated limit](../the-stores-own-word.md#what-is-left), and the test, under a new name where needed, asserts it.
+- **In 0.5.0** this was called a limit, and the test asserted the fault. Nothing showed that no fix exists, so it is a known issue again.

@@ -16,4 +16,4 @@
 - **Meanwhile** the upgrade's steps ask for 5 MB of free room.
 - **Test:** `test_a_store_with_the_reserve_of_0_3_0_has_all_shares` in tests/integration/store/test_full_store.py. It passes with that
   room, and is expected to fail with none.
-- **Since 0.5.0** what is left is [a stated limit](../the-stores-own-word.md#what-is-left), and the test, under a new name where needed, asserts it.
+- **In 0.5.0** this was called a limit, and the test asserted the fault. Nothing showed that no fix exists, so it is a known issue again.

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "catalog/access/rights.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
 #include "catalog/snapshot.h"
@@ -123,6 +124,9 @@ bool ChangesOnlyUsers(const catalog::pb::Write& write) {
 
 // Every operation must, since a replacement is a drop too. But those that change nothing may come along.
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room) {
+  // Otherwise any user's job could spend the room that it takes to stop her, or to free the store.
+  if (room > Room::kForDrops && !catalog::Rights(catalog.users(), {write.user_name(), write.user_id()}).is_admin())
+    return false;
   // A write with files began before the store was full, and needs room only for its slot.
   if (!catalog::NewFileIds(write).empty()) return room <= Room::kForTheLog && write.ByteSizeLong() <= kLargestLateWrite;
   if (write.operations().empty()) return DropsDerivedFiles(write) || write.has_expiry();

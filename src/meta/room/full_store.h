@@ -11,7 +11,7 @@
 namespace varve::meta {
 
 // The reserve is spent in shares. Each serves its own purpose and those below it, so nothing can use up the room of
-// what matters more. The log says which share is in use.
+// what matters more. The log says which share is in use. The last two are for administrators alone.
 enum class Room {
   kEnough,
   kForTheLog,        // Reads by time, and changes to users, policies and warehouses.

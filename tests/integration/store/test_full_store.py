@@ -29,6 +29,16 @@ SMALL_OBJECT_BYTES = 256 << 10
 READ_BY_TIME = "SELECT count(*) FROM large AT (TIMESTAMP => now())"
 
 
+def open_bug(number):
+    """Only `require_success` may fail, so the rest of such a test still checks that added room ends the refusal."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"bug {number}")
+
+
+def require_success(*codes):
+    if any(codes):
+        pytest.fail(f"the statements got {codes}")
+
+
 @pytest.fixture
 def lake(make_cluster):
     with contextlib.closing(InterceptedLake(make_cluster(workers=1))) as lake:
@@ -550,31 +560,53 @@ def add_room(db, quota):
     wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1") is None, "a write")
 
 
-@pytest.mark.parametrize(("left", "code"), [(FOR_EXPIRY + 3, None), (FOR_EXPIRY, "53100")])
-def test_reads_by_time_go_on_until_their_share_is_used(lake, make_cluster, left, code):
+@pytest.mark.parametrize("left", [FOR_EXPIRY + 3, pytest.param(FOR_EXPIRY, marks=open_bug(3960))])
+def test_reads_by_time_go_on_in_the_last_room(lake, make_cluster, left):
     cluster, quota, _ = fill_beside_a_clone(lake, make_cluster, "1d")
     take_the_reserve(lake, cluster, quota, left)
     db = cluster.connect()
-    assert outcome(db, READ_BY_TIME) == code
+    code = outcome(db, READ_BY_TIME)
+    assert code in (None, "53100")
     add_room(db, quota)
     assert outcome(db, READ_BY_TIME) is None
+    require_success(code)
 
 
-@pytest.mark.parametrize(("left", "code"), [(FOR_ENDING_ACCESS, None), (FOR_FREEING, "53100")])
-def test_access_can_be_ended_until_its_share_is_used(lake, make_cluster, left, code):
+@pytest.mark.parametrize("left", [FOR_ENDING_ACCESS, pytest.param(FOR_FREEING, marks=open_bug(3960))])
+def test_access_can_be_ended_in_the_last_room(lake, make_cluster, left):
     cluster, quota, _ = fill_beside_a_clone(lake, make_cluster, "1d")
     db = cluster.connect()
     db.execute("CREATE USER ada PASSWORD 'p'; GRANT READ ON large TO ada")
     take_the_reserve(lake, cluster, quota, left)
-    assert outcome(db, "REVOKE READ ON large FROM ada") == code
+    code = outcome(db, "REVOKE READ ON large FROM ada")
+    assert code in (None, "53100")
     assert outcome(db, "DROP USER ada") == code
     if code:
         add_room(db, quota)
         db.execute("REVOKE READ ON large FROM ada; DROP USER ada")
+    require_success(code)
 
 
-@pytest.mark.parametrize(("free_mb", "code"), [(5, None), (0, "53100")])
-def test_a_store_with_the_reserve_of_0_3_0_has_the_shares_that_fit(lake, make_cluster, free_mb, code):
+def test_a_user_s_job_leaves_the_last_shares_to_administrators(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=16 << 10)
+    large = files(lake)
+    cluster.sql("CREATE USER ada PASSWORD 'p'; GRANT CREATE ON SCHEMA public TO ada")
+    cluster.sql("CREATE USER boss PASSWORD 'p' SUPERUSER")
+    ada = cluster.connect(user="ada", password="p")
+    ada.execute("CREATE TABLE mine (n INT)")
+    fill(cluster, quota)
+    take_the_reserve(lake, cluster, quota, FOR_DROPS)
+    codes = (outcome(ada, f"ALTER TABLE mine SET (retention = '{days}d')") for days in itertools.cycle([1, 2]))
+    assert next(filter(None, codes)) == "53100"
+    assert sqlstate(ada, "ALTER USER ada PASSWORD 'q'") == "53100"
+    with cluster.connect(user="boss", password="p") as boss:
+        boss.execute("ALTER USER ada NOLOGIN")
+        boss.execute("DROP TABLE large")
+    wait_until(lambda: not large & files(lake), "room")
+
+
+@pytest.mark.parametrize("free_mb", [5, pytest.param(0, marks=open_bug(4271))])
+def test_a_store_with_the_reserve_of_0_3_0_has_all_shares(lake, make_cluster, free_mb):
     """That release kept only the large object."""
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
     cluster.sql("CREATE TABLE stock AS SELECT 1; CREATE USER ada PASSWORD 'p'; GRANT READ ON large TO ada")
@@ -590,8 +622,10 @@ def test_a_store_with_the_reserve_of_0_3_0_has_the_shares_that_fit(lake, make_cl
         quota.fill()
     wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small (n INT)") == "53100", "a full store")
     statements = [READ_BY_TIME, "REVOKE READ ON large FROM ada", "DROP TABLE stock"]
-    assert [outcome(db, statement) for statement in statements] == [code] * 3
+    codes = [outcome(db, statement) for statement in statements]
+    assert codes in ([None] * 3, ["53100"] * 3)
     assert outcome(db, "DROP TABLE large") is None
+    require_success(*codes)
 
 
 def test_a_dropped_table_can_be_freed_in_the_last_share(lake, make_cluster):
@@ -729,7 +763,7 @@ class FullAtALargeSlot(Quota):
         return super().__call__(request)
 
 
-@pytest.mark.parametrize("is_known_full", [True, False])
+@pytest.mark.parametrize("is_known_full", [True, pytest.param(False, marks=open_bug(4003))])
 def test_a_drop_frees_a_store_after_a_commit_that_is_larger_than_the_reserve(lake, make_cluster, is_known_full):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, kind=FullAtALargeSlot)
     large, writer = files(lake), cluster.connect()
@@ -742,14 +776,16 @@ def test_a_drop_frees_a_store_after_a_commit_that_is_larger_than_the_reserve(lak
         quota.is_armed = True
     assert outcome(writer, "COMMIT") == ("53100" if is_known_full else "40003")
     try:
-        if not is_known_full:  # Its slot holds up all later ones, which is a limit of the reserve.
-            assert outcome(cluster.connect(), "CREATE TABLE waits (n INT)") == "40003"
+        code = outcome(cluster.connect(), "DROP TABLE large")
+        if code:  # The large slot holds up all later ones.
+            assert code == "40003"
             add_room(cluster.connect(), quota)
             assert cluster.sql("FROM late") == [(1,)]
-        cluster.sql("DROP TABLE large")
+            cluster.sql("DROP TABLE IF EXISTS large")
         wait_until(lambda: not large & files(lake), "room")
     finally:
         quota.limit = float("inf")
+    require_success(code)
 
 
 def test_a_store_that_is_slow_to_write_is_not_taken_for_full(lake, make_cluster):
@@ -792,7 +828,8 @@ def test_a_file_that_the_store_has_no_room_for_is_refused_by_that_name(lake, mak
             db.execute(f"CREATE TABLE t AS {rows_given}")
 
 
-def test_a_drop_waits_for_added_room_once_changes_of_retention_have_used_the_last(lake, make_cluster):
+@open_bug(3942)
+def test_changes_of_retention_leave_room_for_a_drop(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=64 << 10)
     large = files(lake)
     cluster.sql("CREATE TABLE other (n INT)")
@@ -802,7 +839,9 @@ def test_a_drop_waits_for_added_room_once_changes_of_retention_have_used_the_las
         for days in range(20, 0, -1):
             if outcome(db, f"ALTER TABLE other SET (retention = '{days}d')"):
                 break
-        assert outcome(db, "DROP TABLE large") == "40003"
+        code = outcome(db, "DROP TABLE large")
+        assert code in (None, "40003")
         add_room(db, quota)
         db.execute("DROP TABLE IF EXISTS large")
     wait_until(lambda: not large & files(lake), "room")
+    require_success(code)
