@@ -91,6 +91,10 @@ void FileWriter::AppendLeaf(const EncodedColumn::Leaf& leaf, const std::string& 
 
 void FileWriter::EndFile() {
   if (!open_) return;
+  // Parquet leaves the bounds of chunks undefined unless the footer names each leaf's order.
+  duckdb_parquet::ColumnOrder order_of_type;
+  order_of_type.__set_TYPE_ORDER({});
+  open_->metadata.__set_column_orders(std::vector(open_->metadata.row_groups.at(0).columns.size(), order_of_type));
   std::string footer = std::move(open_->checksums);
   const uint32_t length = AppendThrift(open_->metadata, footer);
   footer.append(reinterpret_cast<const char*>(&length), sizeof length).append(catalog::kParquetMagic);

@@ -149,3 +149,10 @@ def test_a_plain_export_has_no_field_ids(db, lake, folder):
     db.execute(f"COPY t TO 's3://lake/{folder}t.parquet'")
     schema = pq.read_schema(io.BytesIO(lake.request("GET", f"{folder}t.parquet")))
     assert [field.metadata for field in schema] == [None] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7341")
+def test_other_readers_find_the_bounds_of_exported_texts(db, lake):
+    db.execute("COPY (VALUES ('a'), ('b')) TO 's3://lake/out/bounds.parquet'")
+    bounds = pq.read_metadata(io.BytesIO(lake.request("GET", "out/bounds.parquet"))).row_group(0).column(0).statistics
+    assert (bounds.min, bounds.max) == ("a", "b")

@@ -3,6 +3,7 @@
 import os
 
 import duckdb
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -50,6 +51,29 @@ def texts(oracle, source):
     return oracle.execute(f"SELECT id, {columns} FROM {source} ORDER BY id").fetchall()
 
 
+def require_true_bounds(file):
+    """Other readers skip row groups by these."""
+    for number in range(file.num_row_groups):
+        group, values = file.metadata.row_group(number), file.read_row_group(number)
+        bounded = set()
+        for chunk in map(group.column, range(group.num_columns)):
+            bounds, name = chunk.statistics, chunk.path_in_schema
+            if bounds is None or not bounds.has_min_max or name not in values.column_names:
+                continue
+            bounded.add(name)
+            column = values[name]
+            if pa.types.is_temporal(column.type) and not pa.types.is_interval(column.type):
+                column = column.cast(pa.int32() if column.type.bit_width == 32 else pa.int64())
+                least, most = bounds.min_raw, bounds.max_raw
+            elif pa.types.is_string(column.type) or isinstance(column.type, pa.BaseExtensionType):
+                column = pa.chunked_array([getattr(part, "storage", part) for part in column.chunks]).cast(pa.binary())
+                least, most = bounds.min_raw, bounds.max_raw
+            else:
+                least, most = bounds.min, bounds.max
+            assert all(least <= value <= most for value in column.drop_null().to_pylist()), (name, column.type)
+        assert bounded
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("rows", ROW_COUNTS)
 def test_other_readers_see_the_values(cluster, tmp_path, seed, rows):
@@ -81,6 +105,7 @@ def test_other_readers_see_the_values(cluster, tmp_path, seed, rows):
         for number, path in enumerate(paths):
             read = pq.read_table(path)
             read.validate()
+            require_true_bounds(pq.ParquetFile(path))
             oracle.register(f"arrow_{number}", read)
         union = " UNION ALL BY NAME ".join(f"FROM arrow_{number}" for number in range(len(paths)))
         assert texts(oracle, f"({union})") == expected
