@@ -6,3 +6,4 @@
 - **Fix:** A worker that was cut down is restarted once its share has grown by over a quarter. One that was always small
   is left alone, so a mere shrink restarts none. An adopted worker's size is read from its command line.
 - **Test:** `test_it_gets_its_size_back_even_from_another_supervisor` in tests/integration/limits/test_default_sizes.py.
+- **Since bug 7061** a worker that was always small is restarted too.

@@ -15,13 +15,16 @@ inline void WriteJsonFile(const std::filesystem::path& path, const nlohmann::jso
   ReplaceFile(path, nlohmann::ordered_json{{"format", kJsonFileFormat}, {"content", content}}.dump(2) + "\n");
 }
 
-inline nlohmann::json ReadJsonFile(const std::filesystem::path& path) {
-  const nlohmann::json file = nlohmann::json::parse(ReadFile(path), nullptr, /*allow_exceptions=*/false);
-  if (!file.contains("format")) throw Error(sqlstate::kCorrupt, "{} is damaged", path.string());
-  if (file["format"] != kJsonFileFormat) {
+// Throws 0A000 for a newer format, and XX001 for anything else that is not a Content.
+template <typename Content>
+Content ReadJsonFile(const std::filesystem::path& path) try {
+  const nlohmann::json file = nlohmann::json::parse(ReadFile(path));
+  if (file.at("format").get<int>() > kJsonFileFormat) {
     throw Error(sqlstate::kNotSupported, "{} was written by a newer Varve", path.string());
   }
-  return file.at("content");
+  return file.at("content").get<Content>();
+} catch (const nlohmann::json::exception&) {
+  throw Error(sqlstate::kCorrupt, "{} is damaged", path.string());
 }
 
 }  // namespace varve::cluster

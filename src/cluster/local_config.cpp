@@ -52,7 +52,7 @@ std::vector<std::string> ToArguments(const Flags& flags) {
 std::optional<LocalConfig> LocalConfig::Load(const Site& site) {
   const std::filesystem::path path = site.root() / kConfigFile;
   if (!exists(path)) return std::nullopt;
-  auto config = ReadJsonFile(path).get<LocalConfig>();
+  auto config = ReadJsonFile<LocalConfig>(path);
   for (Flags& of_role : config.flags | std::views::values) AddUnits(of_role);
   return config;
 }

@@ -23,6 +23,9 @@ namespace fs = std::filesystem;
 
 constexpr Duration kSupervisorStep = 50ms;
 constexpr Duration kReplicaEndLimit = 2s;
+// A node's threads may be waiting for a disk that hangs, so its end has a deadline. These leave the exit itself time.
+constexpr Duration kCoordinatorEndAfterDrain = 4500ms;
+constexpr Duration kWorkerEndLimit = kDrainLimit - 1s;
 
 // What the processes of all roles have: a folder, a lock, a log and a way to be stopped.
 class NodeProcess {
@@ -191,6 +194,7 @@ void Run(CoordinatorRole role) {
   coordinator::Node node(options, OpenStore(role.cluster));
   const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(options.sql_listen);
+  EndWithin(options.drain_limit + kCoordinatorEndAfterDrain, EXIT_SUCCESS);
   node.Drain(options.drain_limit, StopSignal::IsHurried);
 }
 
@@ -215,6 +219,7 @@ void Run(WorkerRole role) {
   worker::Node node(options, OpenStore(role.cluster));
   const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(node.address());
+  EndWithin(kWorkerEndLimit, is_foreign ? EXIT_FAILURE : EXIT_SUCCESS);
   if (is_foreign) FailForeign();
   node.Drain();
 }

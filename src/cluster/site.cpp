@@ -112,9 +112,10 @@ bool Site::HasMovedNode() const {
 
 Workers Site::LoadWorkers() const {
   try {
-    if (const fs::path path = RunDir() / kWorkersFile; fs::exists(path)) return ReadJsonFile(path).get<Workers>();
+    if (const fs::path path = RunDir() / kWorkersFile; fs::exists(path)) return ReadJsonFile<Workers>(path);
   } catch (const Error& error) {
-    if (error.code() != sqlstate::kCorrupt) throw;
+    // A flipped bit can make the format look newer.
+    if (error.code() != sqlstate::kCorrupt && error.code() != sqlstate::kNotSupported) throw;
   }
   // The workers' locks and folders, named worker-WAREHOUSE-NUMBER, say the same.
   std::vector<std::string> names = NamesOfLocks();

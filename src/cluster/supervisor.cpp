@@ -63,7 +63,6 @@ Supervisor::Supervisor(SupervisorOptions options)
       const std::vector<std::string> flags = FlagsFromSharersOn(name);
       if (flags.empty()) continue;
       std::from_chars(flags[0].data() + kSharersFlag.size(), flags[0].data() + flags[0].size(), worker.sharers);
-      worker.fewest_sharers = worker.sharers;
     }
   } catch (...) {
     loop_.Stop();
@@ -125,8 +124,8 @@ size_t Supervisor::CountSharers() const {
   return options_.alone ? self_.claimed_workers_size() : options_.worker_slots;
 }
 
-// Workers that began when there were fewer hold more than their share of the host. Each drains and starts again with
-// its cache, once all the others serve. It gets its size back in the same way when they are fewer again.
+// Workers that began when there were fewer or more of them hold the wrong share of the host. Each drains and starts
+// again with its cache, once all the others serve.
 void Supervisor::ReplaceOneMissized() try {
   const auto serves = [&](const auto& entry) {
     const auto& [name, worker] = entry;
@@ -140,8 +139,8 @@ void Supervisor::ReplaceOneMissized() try {
       return static_cast<double>(more) > static_cast<double>(fewer) * kMostOversize;
     };
     const bool is_too_large = exceeds(CountSharers(), worker.sharers);
-    const bool was_cut_down = exceeds(worker.sharers, std::max(CountSharers(), worker.fewest_sharers));
-    if (worker.sharers == 0 || !(is_too_large || was_cut_down)) continue;
+    const bool is_too_small = exceeds(worker.sharers, CountSharers());
+    if (worker.sharers == 0 || !(is_too_large || is_too_small)) continue;
     Signal(name, worker, SIGTERM);
     spdlog::info("replacing {}, which was sized for {} workers on this host", name, worker.sharers);
     worker.kill_at = Now() + kDrainLimit;
@@ -323,7 +322,6 @@ void Supervisor::KeepRunning(const std::string& name, Worker& worker) {
   worker.started = Now();
   if (worker.starts++ == 0) worker.first_start = worker.started;
   worker.sharers = CountSharers();
-  worker.fewest_sharers = std::min(worker.fewest_sharers, worker.sharers);
   std::vector<std::string> flags = {"--name=" + name, "--warehouse=" + worker.warehouse,
                                     fmt::format("{}{}", kSharersFlag, worker.sharers)};
   flags.append_range(options_.worker_flags);

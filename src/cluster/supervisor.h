@@ -66,7 +66,6 @@ class Supervisor {
     Instant started{};
     Duration restart_delay{};
     size_t sharers = 0;  // That its process was sized for.
-    size_t fewest_sharers = SIZE_MAX;
   };
 
   void Follow(const placement::Roster& roster);

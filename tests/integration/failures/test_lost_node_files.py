@@ -66,3 +66,13 @@ def test_a_replica_ends_while_the_store_is_silent(cluster):
         pid = cluster.send_signal("meta-0", signal.SIGTERM)
         wait_until(lambda: has_ended(pid), "the replica to end, long before its retries would", 15)
         cluster.resume("store")
+
+
+def test_a_damaged_list_of_workers_is_made_anew(cluster):
+    path = cluster.dir / "run/workers.json"
+    whole = path.read_text()
+    for good, bad in [('"content"', '"bontent"'), ('"format": 1', '"format": 3'), ('"main"', "1")]:
+        assert good in whole
+        cluster.down()
+        path.write_text(whole.replace(good, bad))
+        assert_answers(cluster.up())

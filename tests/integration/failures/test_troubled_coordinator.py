@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import signal
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ import pytest
 from tests.support.hosts import KEYS
 from tests.support.metrics import get
 from tests.support.sessions import sqlstate
-from tools.local_cluster import wait_until
+from tools.local_cluster import has_ended, wait_until
 from tools.node_memory import Peaks
 
 
@@ -128,3 +129,47 @@ def test_a_log_that_hangs_holds_up_no_statement(hosts):
             db.execute("SELECT max(hash(range)) FROM range(1000000000000)")
         wait_until(lambda: "query_id" in hosts.log("other"), "the slow statement to be logged")
         assert hosts.sql("SELECT 1", connect_timeout=30) == [(1,)]
+
+
+@contextlib.contextmanager
+def hanging(pipes):
+    """Opening these paths for writing waits, as on a disk that hangs."""
+    assert pipes
+    for pipe in pipes:
+        os.mkfifo(pipe.with_name("pipe"))
+        pipe.with_name("pipe").replace(pipe)
+    try:
+        yield
+    finally:
+        for pipe in pipes:
+            with contextlib.suppress(FileNotFoundError):
+                reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+                pipe.unlink()
+                os.close(reader)
+
+
+def test_a_coordinator_that_waits_for_its_disk_ends_on_sigterm(make_cluster):
+    cluster = make_cluster(workers=1, drain_limit="1s")
+    cluster.sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    pipes = [folder / "output-0" for folder in cluster.dir.glob("coordinator-0/data/scratch/load/varve-*/varve-*")]
+    with contextlib.closing(cluster.connect()) as db, hanging(pipes):
+        db.pgconn.send_query(b"INSERT INTO t VALUES (2)")
+        wait_until(lambda: cluster.sql("FROM sys.queries WHERE state = 'running' AND sql LIKE 'INSERT%'"), "its start")
+        pid = cluster.send_signal("coordinator-0", signal.SIGTERM)
+        wait_until(lambda: has_ended(pid), "its end")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 7123")
+def test_a_large_read_does_not_wait_for_a_disk_that_is_known_to_hang(make_cluster):
+    cluster = make_cluster()
+    db, data = cluster.connect(options="-c result_reuse=off"), cluster.dir / "coordinator-0/data"
+    db.execute("CREATE TABLE big WITH (file_rows = 100000) AS SELECT n FROM range(1000000) r(n)")
+    read = "SELECT n, repeat(md5(n::text), 8) FROM big ORDER BY 2"
+    db.execute(read)  # This makes the folders that the next one borrows.
+    pipes = [folder / str(place) for folder in data.glob("scratch/copy/varve-*") for place in range(1000)]
+    assert pipes
+    metrics = (cluster.dir / "coordinator-0/metrics-address").read_text().strip()
+    with ThreadPoolExecutor(1) as pool, hanging([*pipes, *data.rglob("write-probe")]):
+        assert wait_until(lambda: get(metrics, "/health")[0] == 503, "it to notice")
+        error = pool.submit(db.execute, read).exception(10)
+    assert error is None or error.sqlstate == "58030"

@@ -66,3 +66,14 @@ def test_a_last_worker_does_not_wait_for_long_work_that_nobody_can_take(make_clu
         finally:
             done.set()
         reports.result()
+
+
+def test_a_worker_that_began_as_one_of_several_grows_when_it_is_alone(make_cluster):
+    def limit():
+        with contextlib.suppress(OSError, KeyError, AttributeError, http.client.HTTPException):  # It is starting again.
+            return metrics(cluster.node("worker-main-0"))["varve_memory_limit_bytes"]
+
+    cluster = make_cluster(**CLUSTER_OPTIONS | {"workers": 2})
+    shared = wait_until(limit, "its size")
+    cluster.resize(1)
+    wait_until(lambda: (limit() or shared) > shared, "it to grow")
