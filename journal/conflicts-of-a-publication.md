@@ -30,7 +30,7 @@ Two cases are still judged wrongly:
 
 - Without such a key, the other rows of the load in a rewritten file conflict though nobody changed them. The message says so.
 - An update that permutes a unique column, so that its rows come to equal each other's earlier values, passes for one that kept the
-  column. Its files are those that such an update would give.
+  column. Its files are those that such an update would give, and masks do not help. That is [7360](bugs/7360-publish-misses-a-permuted-key.md).
 
 ## Cost
 

@@ -10,7 +10,8 @@
   fill a smaller one of the same cluster.
 - **Test:** tests/unit/catalog/memory_room_test.cpp. Filling the program takes minutes, so that was run by hand.
 - **`sys.history`** was bounded by a third of the flag, and that was undone, since it lost rows within retention (bug 3965). So it is
-  still open that its million rows, of up to 1 KB each, can outgrow a small coordinator. Filling it takes minutes, so no test shows it.
+  still open that its million rows, of up to 1 KB each, can outgrow a small coordinator. `test_it_keeps_a_long_history_within_its_memory`
+  in test_smallest_coordinator.py is expected to fail. With the longest names, its 500th commit of 200 tables got `53200`, at 100,000 rows.
 - **Very large statements** were reported at 262 MB, where 240 are promised. About 54 MB of such a figure are the program's pages,
   which the system can drop. Without those, three parameters of 60 MB at once still reached 308 MB, and three texts of 16 MB 263 MB.
   A message's copies, and the key of its result, were made for no statement, so nothing could refuse them. The copies now have an account,

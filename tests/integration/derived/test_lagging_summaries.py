@@ -65,7 +65,7 @@ class BuiltAgainError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=BuiltAgainError, reason="a known issue: nothing keeps the versions in between")
+@pytest.mark.xfail(strict=True, raises=BuiltAgainError, reason="bug 7365")
 def test_missed_changes_that_have_left_retention_need_no_build(cluster):
     with cluster.connect(options=ELSEWHERE) as db:
         with without_upkeep(cluster):
