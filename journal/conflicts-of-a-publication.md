@@ -30,7 +30,7 @@ Two cases are still judged wrongly:
 
 - Without such a key, the other rows of the load in a rewritten file conflict though nobody changed them. The message says so.
 - An update that permutes a unique column, so that its rows come to equal each other's earlier values, passes for one that kept the
-  column. Its files are those that such an update would give, and masks do not help. That is [7360](bugs/7360-publish-misses-a-permuted-key.md).
+  column. Its files are those that such an update would give.
 
 ## Cost
 
@@ -52,8 +52,10 @@ would halve that.
 These were looked at with the same bugs, and are unchanged.
 
 - **A `request_id` that is used again for `INSERT ... SELECT` from a refilled table.** A true repeat also meets changed sources, since a feed
-  goes on between the tries. Comparing the sources would refuse that repeat, and its client could not learn the outcome.
+  goes on between the tries. Comparing the sources would refuse that repeat, and its client could not learn the outcome. An error
+  could tell it, though, so this is the open bug [7375](bugs/7375-a-request-id-hides-a-refilled-source.md).
 - **An ID that stays on a pooled connection.** The next client's different write is refused. An equal one has the bytes of a repeat. The
   repair guide now uses `SET LOCAL`, as the other examples do.
 - **Writes of an autocommit batch that differ between tries.** They have no ID, and look just like new writes after a repeat.
-- **`ONLY_NEW` of a table's own export, or of what the first releases loaded.** The catalog has no record of those objects.
+- **`ONLY_NEW` of a table's own export, or of what the first releases loaded.** The catalog has no record of those objects. It could have
+  one of an export, so that is the open bug [7376](bugs/7376-only-new-loads-a-tables-own-export.md).

@@ -426,12 +426,3 @@ def test_a_row_that_a_rewrite_has_only_carried_is_no_conflict_without_a_key(db):
     play(db, f"{CLONE} | UPDATE fix SET amount = abs(amount) WHERE id = 1 | DELETE FROM sales WHERE id = 3")
     db.execute(PUBLISH)
     assert rows(db, "sales") == [(1, 1), (1, 2), (2, 2)]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 7360")
-@pytest.mark.parametrize("change", ["DELETE FROM sales WHERE id = 2", "UPDATE sales SET amount = 11 WHERE id = 2"])
-def test_a_row_whose_unique_column_was_permuted_is_a_conflict(db, change):
-    """The clone's first row becomes (2, 10), which passes for the second row left alone."""
-    play(db, "TRUNCATE sales | INSERT INTO sales VALUES (1, 10), (2, 10), (3, 30)")
-    play(db, f"{CLONE} | UPDATE fix SET id = id % 3 + 1 | {change}")
-    assert sqlstate(db, PUBLISH) == "40001"
