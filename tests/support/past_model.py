@@ -287,7 +287,9 @@ class History:
             return None
         named, grantee = self.random.choice(held)
         for table in self.tables:
-            states = table.states.values() if table.dropped != NEVER else [table.state]
+            line = [earlier for earlier in self.tables if earlier.last is table]
+            had = [state for earlier in line for state in earlier.states.values()]
+            states = had if table.dropped != NEVER else [table.state]
             if any(state.path == named.state.path for state in states):
                 table.grants = {key: grant for key, grant in table.grants.items() if key[0] != grantee}
         return f"REVOKE ALL ON {named.state.path} FROM {grantee}"

@@ -38,8 +38,8 @@ FamilyRule::Demands* FamilyRule::DemandsOn(const Past& past) {
   if (past.at >= today_ || keeps_name) return nullptr;
   if (!demands_.contains(past.table.id)) {
     const Family family = snapshot_.FamilyOf(past.table.id, today_);
-    const auto demands =
-        std::make_shared<Demands>(Demands{.holders = UnreadableHoldersIn(family), .marks = family.marks});
+    const auto demands = std::make_shared<Demands>(
+        Demands{.holders = UnreadableHoldersIn(family), .stand_ins = family.stand_ins, .marks = family.marks});
     demands->unexamined.push_range(family.without_heir);
     demands_[past.table.id] = demands;
     for (const TableId member : family.members) demands_[member] = demands;
@@ -51,7 +51,7 @@ void FamilyRule::FindBinders(Demands& demands, Version at) {
   std::vector<Binder>& binders = demands.binders;
   for (; !demands.unexamined.empty() && demands.unexamined.top().first > at; demands.unexamined.pop()) {
     const auto [dropped, table] = demands.unexamined.top();
-    std::optional<Binder> binder = AsBinder(table, dropped);
+    std::optional<Binder> binder = AsBinder(table, dropped, demands.stand_ins.contains(table));
     if (!binder) continue;
     // Rebuilds give the same policies again and again. Two of a run are enough, as one may be the table that is read.
     const auto is_alike = [&](const Binder& later) { return BindAlike(later, *binder); };
@@ -60,11 +60,11 @@ void FamilyRule::FindBinders(Demands& demands, Version at) {
   }
 }
 
-std::optional<FamilyRule::Binder> FamilyRule::AsBinder(TableId table, Version dropped) {
+std::optional<FamilyRule::Binder> FamilyRule::AsBinder(TableId table, Version dropped, bool is_stand_in) {
   Binder unknown{table, dropped};
   const Lineage* lineage = lineages_.Of(table);
   if (!lineage) return unknown;  // It was forgotten just now, so its mark is not among the family's.
-  if (lineage->last.id != table || rights_.On(*lineage) == pb::ADMIN) return std::nullopt;
+  if (lineage->last.id != table || (!is_stand_in && rights_.On(*lineage) == pb::ADMIN)) return std::nullopt;
   const auto last = LastDefinition(snapshot_, today_, lineage->last);
   if (!last) return unknown;
   if (!IsProtected(*last)) return std::nullopt;

@@ -64,6 +64,7 @@ class FamilyRule {
     std::priority_queue<std::pair<Version, TableId>> unexamined;  // A recent version needs only the first few.
     std::vector<Binder> binders;
     std::vector<Holder> holders;
+    std::set<TableId> stand_ins;
     FamilyMarks marks;
   };
 
@@ -71,7 +72,7 @@ class FamilyRule {
   Demands* DemandsOn(const Past& past);
   // Makes sure that the binders stand for all the members that existed after that version.
   void FindBinders(Demands& demands, Version at);
-  std::optional<Binder> AsBinder(TableId table, Version dropped);
+  std::optional<Binder> AsBinder(TableId table, Version dropped, bool is_stand_in);
   std::vector<Holder> UnreadableHoldersIn(const Family& family);
   bool BindAlike(const Binder& a, const Binder& b) const;
 

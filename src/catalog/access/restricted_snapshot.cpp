@@ -4,6 +4,8 @@
 
 #include "base/error.h"
 #include "catalog/access/all_rights.h"
+#include "catalog/access/newest_users.h"
+#include "catalog/access/open_tables.h"
 #include "catalog/access/policies.h"
 #include "catalog/access/policy_use.h"
 #include "catalog/access/rights.h"
@@ -26,7 +28,14 @@ class RestrictedSnapshot final : public Snapshot {
   const std::shared_ptr<Snapshot>& base() const { return base_; }
 
   Version version() const override { return base_->version(); }
-  Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
+  // A recent time can name a later version, whose rows may have come after a revocation.
+  Version VersionAt(Timestamp time) override {
+    const Version at = base_->VersionAt(time);
+    if (at <= version()) return at;
+    const auto [newest, users] = dynamic_cast<NewestUsers&>(*base_).Newest();
+    Heed(newest, users);
+    return at;
+  }
   std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
   std::optional<Version> FindLoad(TableId table, uint64_t file) override { return base_->FindLoad(table, file); }
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
@@ -51,14 +60,16 @@ class RestrictedSnapshot final : public Snapshot {
   }
 
   void HeedRevocations(Snapshot& newer) override {
-    if (newer.version() == version()) return;
-    newer_visibility_ = std::make_shared<Visibility>(*base_, newer.version(), Rights(newer.users(), user_));
-    if (newer.users()->rights_changed() > version()) policy_use_->newer_users = newer.users();
+    if (newer.version() != version()) Heed(newer.version(), newer.users());
   }
   std::shared_ptr<PolicyUse> policy_use() override { return policy_use_; }
 
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
     return Visible(base_->FindTable(name, at), at, Purpose::kRead);
+  }
+  std::shared_ptr<const Table> FindWithAllRowsOpen(const TableName& name, Version at) {
+    auto table = Limited(base_->FindTable(name, at), at, Purpose::kRead);
+    return table && !table->definition().options.has_row_rule() ? table : nullptr;
   }
   // Clones and restores come this way, and would take hidden columns along.
   std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
@@ -134,6 +145,11 @@ class RestrictedSnapshot final : public Snapshot {
     }
   }
 
+  void Heed(Version newer, const std::shared_ptr<const Users>& users) {
+    newer_visibility_ = std::make_shared<Visibility>(*base_, newer, Rights(users, user_));
+    if (users->rights_changed() > version()) policy_use_->newer_users = users;
+  }
+
   bool Holds(const pb::Grant& object) const {
     const std::shared_ptr<Visibility> newer = newer_visibility_;
     return visibility_.rights().On(object) != pb::NONE && (!newer || newer->rights().On(object) != pb::NONE);
@@ -151,7 +167,13 @@ class RestrictedSnapshot final : public Snapshot {
     return std::ranges::includes(newer->OpenColumns(table, at, purpose), open) ? nullptr : newer;
   }
 
-  std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> table, Version at, Purpose purpose) {
+  std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> whole, Version at, Purpose purpose) {
+    auto table = Limited(std::move(whole), at, purpose);
+    if (table && table->definition().options.has_row_rule()) policy_use_->has_given_rule = true;
+    return table;
+  }
+
+  std::shared_ptr<const Table> Limited(std::shared_ptr<const Table> table, Version at, Purpose purpose) {
     if (!table || table->definition().kind == pb::SCHEMA) return table;
     const TableDefinition& whole = table->definition();
     const std::set<ColumnId> open = visibility_.OpenColumns(whole, at, purpose);
@@ -171,7 +193,6 @@ class RestrictedSnapshot final : public Snapshot {
     }
     if (open.size() == whole.columns.size() && !rule) return table;
     const auto definition = std::make_shared<TableDefinition>(whole);
-    if (rule) policy_use_->has_given_rule = true;
     if (rule) *definition->options.mutable_row_rule() = *std::move(rule);
     KeepOnly(open, *definition);
     return MakeTable(definition, table->files());
@@ -196,6 +217,15 @@ class RestrictedSnapshot final : public Snapshot {
 std::shared_ptr<Snapshot> WithAllRights(const std::shared_ptr<Snapshot>& snapshot) {
   const auto* restricted = dynamic_cast<const RestrictedSnapshot*>(snapshot.get());
   return restricted ? restricted->base() : snapshot;
+}
+
+std::shared_ptr<const Table> FindWithAllRowsOpen(Snapshot& seen, const TableName& name, Version at) {
+  try {
+    auto table = dynamic_cast<RestrictedSnapshot&>(seen).FindWithAllRowsOpen(name, at);
+    return table && table->definition().kind == pb::TABLE ? table : nullptr;
+  } catch (const Error&) {
+    return nullptr;
+  }
 }
 
 std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot) {

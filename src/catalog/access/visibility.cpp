@@ -75,7 +75,15 @@ std::set<ColumnId> Visibility::OpenColumns(const TableDefinition& table, Version
   for (const DatedDefinition& later : WithLastDefinition(snapshot_, table.id, at, today_)) {
     if (ReadableFrom(past, later.definition->name.schema, purpose) > later.last) continue;
     open.insert_range(SameColumns(table, *later.definition) | std::views::keys);
-    if (open.size() == table.columns.size()) break;
+    if (open.size() == table.columns.size()) return open;
+  }
+  const Family family = snapshot_.FamilyOf(table.id, today_);
+  if (!family.lost_columns.contains(table.id)) return open;
+  const auto columns = ColumnsByOrigin(table);
+  for (const auto& [lost, last] : *family.lost_columns.at(table.id)) {
+    const auto& [schema, origin] = lost;
+    if (columns.contains(origin) && last >= at && ReadableFrom(past, schema, purpose) <= last)
+      open.insert(columns.at(origin)->id());
   }
   return open;
 }
@@ -100,13 +108,8 @@ std::set<ColumnId> Visibility::GrantedColumns(const Past& past, Purpose purpose)
            lineage.dropped;
   });
   if (granted.empty() || GrantsRest(lineage, purpose)) return {};
-  const auto last_of = [&](const Lineage::Member& member) {
-    const Version last = std::min(today_, member.fate.dropped - 1);
-    const std::vector<DatedDefinition> kept = snapshot_.DefinitionsOf(member.id, last, last);
-    return kept.empty() ? nullptr : kept.back().definition;
-  };
-  const auto holder = last_of(lineage.holder);
-  const auto named = last_of(lineage.last);
+  const auto holder = LastDefinition(snapshot_, today_, lineage.holder);
+  const auto named = LastDefinition(snapshot_, today_, lineage.last);
   if (!holder || !named) return {};
 
   const auto columns = ColumnsByOrigin(past.table);

@@ -21,17 +21,29 @@ void OverdueRound::NoteElapsed(const State& state, uint64_t rounds, Duration ela
 }
 
 const Tables& OverdueRound::ReadableTables(const State& state) {
+  const Preview* preview = PreviewOf(state);
+  return preview ? preview->tables : state.tables;
+}
+
+std::shared_ptr<const Tags> OverdueRound::TagsLeft(const State& state) {
+  const Preview* preview = PreviewOf(state);
+  return preview ? preview->tags : nullptr;
+}
+
+const OverdueRound::Preview* OverdueRound::PreviewOf(const State& state) {
   const Duration period(state.settings.round_period_us());
   if (rounds_ != state.timeline.rounds() || period <= 0s || elapsed_ < kPeriodsUntilOverdue * period) {
-    return state.tables;
+    return nullptr;
   }
   if (!preview_ || preview_->slot != state.slot || elapsed_ >= preview_->elapsed + period) {
     Timeline timeline = state.timeline;
     timeline.CountRound(elapsed_);
-    preview_.emplace(state.slot, elapsed_, state.tables);
+    const auto tags = std::make_shared<Tags>(*state.tags);
+    tags->CountRound(timeline.clock(), state.slot, /*seen_slot=*/0);
+    preview_.emplace(state.slot, elapsed_, state.tables, tags);
     preview_->tables.AdvanceHorizons(timeline, Duration(state.settings.default_retention_us()), state.slot);
   }
-  return preview_->tables;
+  return &*preview_;
 }
 
 }  // namespace varve::catalog

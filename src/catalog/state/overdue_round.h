@@ -18,13 +18,19 @@ class OverdueRound {
   void NoteElapsed(const State& state, uint64_t rounds, Duration elapsed);
   // Returns the tables whose horizons decide what may be read. They stay valid until the state or the time changes.
   const Tables& ReadableTables(const State& state);
+  // Returns the tags that such a round would leave, or null while none is overdue.
+  std::shared_ptr<const Tags> TagsLeft(const State& state);
 
  private:
   struct Preview {
     Slot slot;
     Duration elapsed;
     Tables tables;
+    std::shared_ptr<const Tags> tags;
   };
+
+  // It is null while no round is overdue.
+  const Preview* PreviewOf(const State& state);
 
   uint64_t rounds_ = 0;
   Duration elapsed_{};

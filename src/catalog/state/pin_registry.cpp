@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "catalog/access/newest_users.h"
 #include "catalog/limits.h"
 #include "catalog/state/family_loads.h"
 #include "catalog/state/overdue_round.h"
@@ -103,7 +104,7 @@ struct PinRegistry::Shared {
   }
 };
 
-class PinRegistry::PinnedSnapshot final : public Snapshot {
+class PinRegistry::PinnedSnapshot final : public Snapshot, public NewestUsers {
  public:
   PinnedSnapshot(std::shared_ptr<Shared> shared, std::list<Reader>::iterator reader, SlotView view, AwaitTime await)
       : shared_(std::move(shared)),
@@ -121,6 +122,11 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   std::vector<pb::Warehouse> Warehouses() override { return *view_.warehouses; }
   std::shared_ptr<const Users> users() override { return view_.users; }
   std::shared_ptr<const Tags> tags() override { return view_.tags; }
+
+  std::pair<Version, std::shared_ptr<const Users>> Newest() override {
+    const std::lock_guard lock(shared_->mutex);
+    return {shared_->catalog.version(), state().users};
+  }
 
   void ExpectRewrites() override {
     const std::lock_guard lock(shared_->mutex);
@@ -332,7 +338,8 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
 
   // It goes by the newest tags, as the horizons do, since the next hold says that it has seen them.
   bool IsTagged(const TableHistory& history, Version at) const {
-    return state().tags->IsTagged(at) && history.IsLasting();
+    const auto left = shared_->overdue_round.TagsLeft(state());
+    return (left ? left : state().tags)->IsTagged(at) && history.IsLasting();
   }
 
   bool IsPinned(const TableHistory& history, const Table& table, Version at) const {
@@ -405,7 +412,10 @@ std::shared_ptr<Snapshot> PinRegistry::Pin(Slot slot, std::string holder, PinSco
   // instead.
   slot = std::max(slot, shared_->held_slot);
   if (slot < shared_->recent.front().slot) return nullptr;
-  const SlotView& view = shared_->recent[slot - shared_->recent.front().slot];
+  SlotView view = shared_->recent[slot - shared_->recent.front().slot];
+  const State& state = shared_->catalog.state();
+  if (auto left = view.tags == state.tags ? shared_->overdue_round.TagsLeft(state) : nullptr)
+    view.tags = std::move(left);
   const auto until = scope == PinScope::kAllTables ? std::optional(Duration::max()) : std::nullopt;
   const auto reader = shared_->readers.insert(shared_->readers.end(), {std::move(holder), view.version, until});
   return std::make_shared<PinnedSnapshot>(shared_, reader, view, std::move(await_time));

@@ -5,6 +5,7 @@
 
 #include "catalog/limits.h"
 #include "catalog/tables/column_origins.h"
+#include "catalog/tables/equal_policies.h"
 
 namespace varve::catalog {
 namespace {
@@ -59,9 +60,21 @@ std::vector<TableId> KeepNewestThatCount(Families::Record& family, std::vector<T
   });
   std::ranges::stable_sort(expired, std::greater(), [&](TableId id) { return tables.at(id).dropped(); });
   std::vector<TableId> staying;
+  const auto last_heir = [&](TableId id) {
+    while (HeirOf(tables, id) != 0) id = HeirOf(tables, id);
+    return id;
+  };
   for (const TableId id : expired) {
     const TableHistory& table = tables.at(id);
-    if (table.dropped() > oldest_kept && staying.size() < kMaxExpiredMembers) {
+    // A member binds the versions before its drop, so a later one with equal policies asks all that this one does.
+    const auto equal = std::ranges::find_if(staying, [&](TableId later) {
+      const auto& remains = tables.at(later).remains();
+      return !last_holders.contains(id) && remains && table.remains() &&
+             HaveEqualPolicies(*remains, *table.remains(), last_heir);
+    });
+    if (equal != staying.end()) {
+      family.stand_ins.insert(*equal);
+    } else if (table.dropped() > oldest_kept && staying.size() < kMaxExpiredMembers) {
       staying.push_back(id);
     } else if (MayBeProtected(table)) {
       family.marks.Add({.closed_before = table.dropped()});
@@ -79,6 +92,7 @@ Families::Families(const Saved& saved) {
   for (const Saved::Family& in : saved.families()) {
     Record& family = records_[in.id()];
     family.members.insert_range(in.members());
+    family.stand_ins.insert_range(in.stand_ins());
     for (const TableId member : in.members()) of_tables_[member] = in.id();
     for (const Saved::Name& name : in.names()) {
       family.names[{name.schema(), name.name()}] = {name.last_holder(), name.taken(), name.left()};
@@ -93,6 +107,7 @@ void Families::Save(Saved& saved) const {
     Saved::Family& out = *saved.add_families();
     out.set_id(id);
     out.mutable_members()->Add(family.members.begin(), family.members.end());
+    out.mutable_stand_ins()->Add(family.stand_ins.begin(), family.stand_ins.end());
     for (const auto& [key, name] : family.names) {
       Saved::Name& named = *out.add_names();
       named.set_schema(key.first);
@@ -140,6 +155,7 @@ FamilyId Families::Unite(FamilyId a, FamilyId b, std::vector<Merge>& merges) {
   Record& family = records_.at(merge.into);
   family.members.merge(absorbed.members);
   family.names.merge(absorbed.names);
+  family.stand_ins.merge(absorbed.stand_ins);
   family.marks.Add(absorbed.marks);
   return merge.into;
 }
@@ -158,6 +174,7 @@ std::set<TableId> Families::Collect(const Histories& tables, const std::set<Tabl
     for (const TableId id : expired) {
       if (staying.contains(id)) continue;
       family.members.erase(id);
+      family.stand_ins.erase(id);
       of_tables_.erase(id);
     }
   }

@@ -38,6 +38,7 @@ class Families {
   struct Record {
     std::set<TableId> members;
     std::map<NameKey, Name> names;
+    std::set<TableId> stand_ins;  // As in Family.
     FamilyMarks marks;
   };
 
@@ -59,7 +60,8 @@ class Families {
   FamilyMarks& MarksOf(TableId table);
 
   // Lets go of the members that have no kept version, except those in `needed` and the newest few that still have a say
-  // in a kept version. It returns those few, whose last definitions must stay. Any other leaves a mark.
+  // in a kept version. It returns those few, whose last definitions must stay. Any other leaves a mark, unless one
+  // of those few has equal policies and so stands in for it.
   std::set<TableId> Collect(const Histories& tables, const std::set<TableId>& needed);
   // Forgets the names that are no longer `known`. One stays while a member may have rows from it, up to a limit beyond
   // which forgetting it closes the family's past.

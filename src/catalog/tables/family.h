@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -31,19 +33,27 @@ struct FamilyMarks {
   std::map<std::string, Version> column_renames;
 };
 
+// For a schema and a column that a table no longer has there, this gives the last version in which it had. A grant
+// opens a column of a kept version by that, so it must outlast the versions in between.
+using LostColumns = std::map<std::pair<std::string, ColumnOrigin>, Version>;
+
 // A reader's copy of one family. It leaves out the tables that were made, and the names that were given, after the
 // version for which it was taken. It may include a family that has joined this one since.
 struct Family {
   struct Name {
     NameKey key;
-    TableId last_holder = 0;                           // It is 0 if that table is forgotten.
-    std::vector<std::pair<TableId, Version>> leavers;  // The kept tables that have left the name, and when.
+    TableId last_holder = 0;  // It is 0 if that table is forgotten.
+    // These tables have left the name, each at its version. A forgotten one appears as its heir, if that is kept.
+    std::vector<std::pair<TableId, Version>> leavers;
   };
 
   std::vector<TableId> members;
   // These members' policies stand for those of the others. Each comes after the version that dropped it, or kNever.
   std::vector<std::pair<Version, TableId>> without_heir;
   std::vector<Name> names;
+  // These members also stand for forgotten ones that had equal policies, so they bind even their own ADMINs.
+  std::set<TableId> stand_ins;
+  std::map<TableId, std::shared_ptr<const LostColumns>> lost_columns;  // These tell only of collected definitions.
   FamilyMarks marks;
 };
 

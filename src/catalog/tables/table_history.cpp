@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/names.h"
+#include "catalog/tables/column_origins.h"
 
 namespace varve::catalog {
 
@@ -32,6 +33,13 @@ TableDefinition LoadDefinition(TableId id, const pb::SavedTable::Definition& sav
           .last_column_id = saved.last_column_id(),
           .columns_changed = saved.columns_changed(),
           .epoch = saved.epoch()};
+}
+
+void NoteLostColumns(const TableDefinition& before, const TableDefinition& after, Version last, LostColumns& lost) {
+  const auto staying = ColumnsByOrigin(after);
+  for (const ColumnOrigin& origin : ColumnsByOrigin(before) | std::views::keys) {
+    if (before.name.schema != after.name.schema || !staying.contains(origin)) lost[{before.name.schema, origin}] = last;
+  }
 }
 
 }  // namespace
@@ -173,11 +181,30 @@ void TableHistory::PinCompactionInputs(Version oldest_rewriter, std::set<Version
 void TableHistory::CollectStates(const KeptVersions& kept) {
   std::erase_if(pinned_, [&](const PinnedState& old) { return !kept.AnyIn(old.state.from, old.to); });
   const size_t below_floor = states_.CountLeading([&](const State& state) { return state.from < floor_; });
+  LostColumns lost;
   for (size_t i = 0; i < below_floor; ++i) {
-    const Version to = i + 1 < states_.size() ? states_[i + 1].from : dropped_;
+    const bool is_last = i + 1 == states_.size();  // The remains tell of that one.
+    const Version to = is_last ? dropped_ : states_[i + 1].from;
     if (kept.AnyIn(states_[i].from, to)) pinned_.push_back({states_[i], to});
+    if (!pinned_.empty() && !is_last && states_[i].identity() != states_[i + 1].identity())
+      NoteLostColumns(*states_[i].Whole(), *states_[i + 1].Whole(), to - 1, lost);
   }
   states_.Pop(below_floor);
+  if (pinned_.empty()) lost_columns_ = nullptr;
+  if (!lost.empty()) RememberLostColumns(std::move(lost));
+}
+
+// Only a pinned version can lie before a collected one, so the columns of those bound what is remembered.
+void TableHistory::RememberLostColumns(LostColumns lost) {
+  if (lost_columns_) lost.insert_range(*lost_columns_);  // The later loss of a column stays.
+  std::set<ColumnOrigin> readable;
+  for (const void* last = nullptr; const PinnedState& old : pinned_) {
+    if (std::exchange(last, old.state.identity()) == old.state.identity()) continue;
+    const auto definition = old.state.Whole();
+    readable.insert_range(ColumnsByOrigin(*definition) | std::views::keys);
+  }
+  std::erase_if(lost, [&](const auto& entry) { return !readable.contains(entry.first.second); });
+  lost_columns_ = std::make_shared<const LostColumns>(std::move(lost));
 }
 
 const TableHistory::State* TableHistory::StateAt(Version version) const {
@@ -293,6 +320,14 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
     saved.mutable_last_definition()->set_epoch(remains_->definition->epoch);
     OriginsWriter().Write(*remains_->definition, *saved.mutable_last_definition());
   }
+  if (lost_columns_) {
+    for (const auto& [column, last] : *lost_columns_) {
+      auto& out = *saved.add_lost_columns();
+      out.set_schema(column.first);
+      SaveOrigin(column.second, *out.mutable_origin());
+      out.set_last(last);
+    }
+  }
   if (dropped_as_) {
     saved.mutable_dropped_as()->set_schema(dropped_as_->schema);
     saved.mutable_dropped_as()->set_name(dropped_as_->name);
@@ -353,6 +388,9 @@ TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs,
   table.heir_ = saved.heir();
   table.was_opened_ = saved.was_opened();
   if (saved.has_dropped_as()) table.dropped_as_ = {saved.dropped_as().schema(), saved.dropped_as().name()};
+  LostColumns lost;
+  for (const auto& in : saved.lost_columns()) lost[{in.schema(), LoadOrigin(in.origin())}] = in.last();
+  if (!lost.empty()) table.lost_columns_ = std::make_shared<const LostColumns>(std::move(lost));
   if (saved.has_options_at_drop()) table.options_at_drop_ = saved.options_at_drop();
   table.retention_of_heir_ = Duration(saved.retention_of_heir_us());
   if (saved.has_default_at_drop_us()) table.default_at_drop_ = Duration(saved.default_at_drop_us());

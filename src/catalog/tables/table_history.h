@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/containers/shared_queue.h"
+#include "catalog/tables/family.h"
 #include "catalog/tables/packed_definition.h"
 #include "catalog/tables/saved_origins.h"
 #include "catalog/tables/table_change.h"
@@ -68,6 +69,8 @@ class TableHistory {
   bool was_opened() const { return was_opened_; }
   // Outlasts its versions. See Fate.
   const std::shared_ptr<const Remains>& remains() const { return remains_; }
+  // Only of the columns of pinned versions. It may be null.
+  const std::shared_ptr<const LostColumns>& lost_columns() const { return lost_columns_; }
   Version horizon() const { return steps_.empty() ? floor_ : steps_.back().horizon; }
   Version oldest_kept() const { return pinned_.empty() ? floor_ : pinned_.front().state.from; }
   Version dropped() const { return dropped_; }
@@ -122,6 +125,7 @@ class TableHistory {
   void PinCompactionInputs(Version oldest_rewriter, std::set<Version>& pinned);
   void PushState(State state);
   void CollectStates(const KeptVersions& kept);
+  void RememberLostColumns(LostColumns lost);
 
   TableId id_;
   Version created_;
@@ -135,6 +139,7 @@ class TableHistory {
   TableId heir_ = 0;
   std::optional<TableName> dropped_as_;
   std::shared_ptr<const Remains> remains_;
+  std::shared_ptr<const LostColumns> lost_columns_;
   Version rows_changed_ = 0;  // The last version that did, which a compaction is not.
   Version floor_;
   std::deque<HorizonStep> steps_;    // Those that some lease has not seen.

@@ -32,6 +32,7 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs, const EarlierCo
     binding.ended_protected = in.ended_protected();
     binding.ended_as_table = in.ended_as_table();
     binding.is_spare = in.is_spare();
+    binding.continued_by = in.continued_by();
     binding.retention = Duration(in.retention_us());
     if (in.held_since() != 0) binding.held_since = in.held_since();
   }
@@ -82,6 +83,7 @@ void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
       out.set_ended_protected(binding.ended_protected);
       out.set_ended_as_table(binding.ended_as_table);
       out.set_is_spare(binding.is_spare);
+      out.set_continued_by(binding.continued_by);
       out.set_held_since(binding.held_since);
       out.set_retention_us(binding.retention.count());
     }
@@ -213,8 +215,23 @@ void Tables::EraseCollected() {
     if (!table.remains() || table.heir() != 0 || (table.collected() && !last_heirs.contains(id))) continue;
     needed.insert_range(table.remains()->sources | std::views::transform(&IdentifiedSource::table));
   }
-  std::erase_if(tables_, [&](const auto& entry) { return entry.second.collected() && !needed.contains(entry.first); });
+  std::map<TableId, TableId> heirs_of_erased;
+  std::erase_if(tables_, [&](const auto& entry) {
+    const auto& [id, table] = entry;
+    if (!table.collected() || needed.contains(id)) return false;
+    if (table.heir() != 0) heirs_of_erased[id] = table.heir();
+    return true;
+  });
+  if (!heirs_of_erased.empty()) PassNamesToHeirs(heirs_of_erased);
   reused_names_.ForgetIf([&](TableId id) { return !Find(id); });
+}
+
+// A grant can be revoked by any name that its line of tables has had, whichever of them are still kept.
+void Tables::PassNamesToHeirs(const std::map<TableId, TableId>& heirs_of_erased) {
+  for (Binding& binding : bindings_ | std::views::values | std::views::join) {
+    const auto heir = heirs_of_erased.find(binding.continued_by != 0 ? binding.continued_by : binding.table);
+    if (heir != heirs_of_erased.end()) binding.continued_by = heir->second;
+  }
 }
 
 bool Tables::IsForgotten(const Binding& binding) const {
@@ -289,17 +306,19 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
 Family Tables::FamilyOf(TableId id, Version newest) const {
   const Families::Record* record = families_.Find(families_.Of(id));
   if (!record) return {.marks = {.closed_before = kNever}};
-  Family family{.marks = record->marks};
+  Family family{.stand_ins = record->stand_ins, .marks = record->marks};
   const auto exists = [&](TableId table) { return Find(table) && Find(table)->created() <= newest; };
   for (const TableId member : record->members | std::views::filter(exists)) {
     family.members.push_back(member);
+    if (const auto& lost = Find(member)->lost_columns()) family.lost_columns[member] = lost;
     if (!exists(Find(member)->heir())) family.without_heir.emplace_back(Find(member)->dropped(), member);
   }
   for (const auto& [key, known] : record->names) {
     Family::Name& name = family.names.emplace_back(key);
     for (const Binding& binding : BindingsAfter({key.first, key.second}, 0)) {
       if (binding.from <= newest) name.last_holder = binding.table;
-      if (binding.to <= newest && exists(binding.table)) name.leavers.emplace_back(binding.table, binding.to);
+      const TableId leaver = binding.continued_by != 0 ? binding.continued_by : binding.table;
+      if (binding.to <= newest && exists(leaver)) name.leavers.emplace_back(leaver, binding.to);
     }
     if (known.taken <= newest) name.last_holder = known.last_holder;
     if (!exists(name.last_holder)) name.last_holder = 0;

@@ -111,6 +111,8 @@ class Tables {
     bool is_spare = false;
     Version held_since = 0;  // As Fate's. It never decides a commit's outcome.
     Duration retention{};    // That a later holder of the name gave to these versions.
+    // Once its table is forgotten, this is the heir that has its grants. It decides no commit's outcome either.
+    TableId continued_by = 0;
   };
 
   Binding& Bind(const NameKey& name, TableId table, Version from, TableId succeeds);
@@ -128,6 +130,7 @@ class Tables {
   void IdentifySources(TableHistory& dropped, Version named_at) const;
   IdentifiedSource Identify(const pb::TableRef& tie, Version at) const;
   void EraseCollected();
+  void PassNamesToHeirs(const std::map<TableId, TableId>& heirs_of_erased);
   bool IsForgotten(const Binding& binding) const;
   void ForgetOldestNames(Version now);
   void CountDefinitions();

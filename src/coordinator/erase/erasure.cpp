@@ -134,19 +134,30 @@ std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure,
   std::set<catalog::DefinitionId> definitions;
   for (const TableId id : erasure.tables)
     definitions.insert_range(registry.ClaimsOf(id) | std::views::transform(&catalog::DerivedFiles::Claim::definition));
+  const TableId oldest_erased = erasure.tables.empty() ? 0 : *erasure.tables.begin();
   std::vector<uint64_t> stale;
   for (const catalog::DefinitionId definition : definitions) {
     DataFiles live;
+    std::set<TableId> others;
+    DataFiles of_elders;
     for (const TableId id : registry.ClaimantsOf(definition)) {
       const TableHistory* history = catalog.state().tables.Find(id);
       const auto table = history ? history->At(catalog.version()) : nullptr;
+      const bool is_other = table && id != erasure.live;
+      if (is_other) others.insert(id);
       for (const catalog::LiveFile& entry : table ? table->Prune({}) : std::vector<catalog::LiveFile>()) {
         const catalog::FileId file = catalog::DataId(entry.file);
         if (id != erasure.live || !outgoing.contains(file)) live.insert(file);
+        if (is_other && id < oldest_erased) of_elders.insert(file);
       }
     }
     const auto is_live = [&](const catalog::pb::DataFile& source) { return live.contains(catalog::DataId(source)); };
     const catalog::DerivedSet& set = *registry.sets().at(definition);
+    // A state is its own table's, and a copy's part is built for the oldest table that has its files.
+    const auto is_of_other_table = [&](const catalog::pb::DerivedPart& part) {
+      const auto is_of_elder = [&](const auto& source) { return of_elders.contains(catalog::DataId(source)); };
+      return others.contains(part.state().table_id()) || std::ranges::any_of(part.sources(), is_of_elder);
+    };
     const DataFiles clean = CleanFilesOfCells(catalog, erasure, set);
     const auto is_clean = [&](const catalog::pb::NewFile& file) {
       return clean.contains(catalog::DataId(file.file()));
@@ -156,6 +167,7 @@ std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure,
              (masks == MaskedCells::kAreStale && !std::ranges::all_of(state.stored.files(), is_clean));
     };
     for (const auto& [id, part] : set.parts) {
+      if (is_of_other_table(part->stored)) continue;
       if (!std::ranges::all_of(part->stored.sources(), is_live) || (part->stored.has_state() && is_stale_state(*part)))
         stale.push_back(id);
     }

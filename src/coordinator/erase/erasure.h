@@ -40,7 +40,7 @@ enum class MaskedCells : uint8_t { kAreStale, kWillBeFolded };
 
 // Gives the parts of the tables' sorted copies and summaries that may hold a deleted row, since no live table has the
 // rows that they were made from. What was deleted after the VACUUM had begun does not count. The erased table counts as
-// if it had lost the files in `outgoing`.
+// if it had lost the files in `outgoing`. The parts of another live table are left to its own VACUUM.
 std::vector<uint64_t> StaleParts(const catalog::Catalog& catalog, const Erasure& erasure, MaskedCells masks,
                                  const DataFiles& outgoing = {});
 

@@ -29,8 +29,8 @@ std::vector<catalog::IndexedFile> KeptFiles(const TableHistory& table) {
 class Reporter {
  public:
   Reporter(const Catalog& before, const Catalog& after, const Erasure& erasure, const ErasureOutcome& outcome,
-           const catalog::Rights& rights)
-      : before_(before), after_(after), erasure_(erasure), outcome_(outcome), rights_(rights) {
+           catalog::Visibility& visibility)
+      : before_(before), after_(after), erasure_(erasure), outcome_(outcome), visibility_(visibility) {
     own_families_.insert(FamilyOf(erasure.name));
     for (const TableId id : erasure.tables) {
       own_families_.insert(families().Of(id));
@@ -78,6 +78,13 @@ class Reporter {
   bool IsSource(FamilyId family) const { return family != 0 && source_families_.contains(family); }
   std::string OwnName() const { return catalog::DisplayName(erasure_.name); }
 
+  // The test is that of sys.history, for the last table that had the name.
+  bool MayName(const catalog::TableName& name) const {
+    if (visibility_.rights().is_admin() || catalog::KeyOf(name) == catalog::KeyOf(erasure_.name)) return true;
+    const auto last = after_.state().tables.LastNaming(name);
+    return last && visibility_.OpensAnyVersion(last->table);
+  }
+
   void AddRewrites() {
     if (outcome_.masked_files > 0)
       Did("rewrite", "rewritten", "masked files", OwnName(),
@@ -113,7 +120,9 @@ class Reporter {
   std::optional<std::string> Relation(const TableHistory& other, const TableDefinition& definition) {
     for (const catalog::pb::TableRef& source : definition.options.cloned_from()) {
       const catalog::TableName name{source.schema(), source.name()};
-      if (IsOwn(FamilyOf(name))) return fmt::format("it is a clone of \"{}\"", catalog::DisplayName(name));
+      if (!IsOwn(FamilyOf(name))) continue;
+      if (MayName(name)) return fmt::format("it is a clone of \"{}\"", catalog::DisplayName(name));
+      return fmt::format("it is a clone of a table whose names are linked with \"{}\"", OwnName());
     }
     const auto is_own_source = [&](const catalog::pb::TableRef& source) {
       return source_names_.contains(catalog::KeyOf({source.schema(), source.name()})) ||
@@ -144,7 +153,7 @@ class Reporter {
   void RemainsIn(std::string kind, TableId id, std::string detail) {
     const catalog::Lineage* lineage = lineages_.Of(id);
     if (!lineage) return;
-    if (rights_.On(*lineage) == catalog::pb::NONE)
+    if (!visibility_.OpensAnyVersion(id))
       return Remains(std::move(kind), "", "you may not read it; an administrator's DRY RUN names it");
     Remains(std::move(kind), catalog::DisplayName(after_.state().tables.FateOf(id, after_.version())->name),
             std::move(detail));
@@ -194,7 +203,7 @@ class Reporter {
           return range.first <= pin.version() && pin.version() < range.second;
         };
         if (std::ranges::none_of(expired_, has_it)) continue;
-        Remains("pin", rights_.is_admin() ? pin.query_id() : "",
+        Remains("pin", visibility_.rights().is_admin() ? pin.query_id() : "",
                 fmt::format("an open statement or transaction can read version {} until it ends", pin.version()));
       }
     }
@@ -204,7 +213,7 @@ class Reporter {
   const Catalog& after_;
   const Erasure& erasure_;
   const ErasureOutcome& outcome_;
-  const catalog::Rights& rights_;
+  catalog::Visibility& visibility_;
   catalog::Lineages lineages_{[this](TableId id) { return after_.state().tables.FateOf(id, after_.version()); }};
   // These three are the families of the erased tables, those of the tables that they were cloned from, and their files.
   std::set<FamilyId> own_families_;
@@ -221,8 +230,8 @@ class Reporter {
 }  // namespace
 
 ReportRows Report(const Catalog& before, const Catalog& after, const Erasure& erasure, const ErasureOutcome& outcome,
-                  const catalog::Rights& rights) {
-  return Reporter(before, after, erasure, outcome, rights).Run();
+                  catalog::Visibility& visibility) {
+  return Reporter(before, after, erasure, outcome, visibility).Run();
 }
 
 }  // namespace varve::coordinator

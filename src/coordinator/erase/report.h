@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/access/visibility.h"
 #include "coordinator/erase/erasure.h"
 #include "coordinator/system/activity.pb.h"
 
@@ -27,6 +28,6 @@ struct ErasureOutcome {
 // `before` is the catalog from before the statement, and `after` that at its end. The report names only the tables and
 // pins that the user may see, and tells that there are others.
 ReportRows Report(const catalog::Catalog& before, const catalog::Catalog& after, const Erasure& erasure,
-                  const ErasureOutcome& outcome, const catalog::Rights& rights);
+                  const ErasureOutcome& outcome, catalog::Visibility& visibility);
 
 }  // namespace varve::coordinator

@@ -48,8 +48,10 @@ class Vacuum {
     } catch (const Error& error) {
       if (error.code() != sqlstate::kUnavailable) throw;
     }
-    const Catalog after = Newest();
-    return {Report(before_, after, erasure_, outcome_, rights_), after.version()};
+    const auto pinned = Pin();
+    const Catalog after = services_.meta.CopyCatalog();
+    catalog::Visibility visibility(*pinned, after.version(), {after.users(), tools_.user});
+    return {Report(before_, after, erasure_, outcome_, visibility), after.version()};
   }
 
  private:

@@ -236,38 +236,40 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
   const std::string warehouse = settings().warehouse();
   const bool is_admin = !is_demoted_ && catalog::Rights(snapshot->users(), user_).is_admin();
   const auto only_user = is_admin ? std::nullopt : std::optional(user_.name);
+  const auto derived_rights = is_admin ? sql::DerivedRights() : sql::DerivedRights(work() ? work()->base() : snapshot);
   sql::SettingValues values = StatementSettings();
   sql::ClientFacts client(user_.name, process_id_);
   client.TakeFrom(values);
   const Timestamp now = WallNow();
-  return {.snapshot = snapshot,
-          .as_of = as_of,
-          .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->now()), warehouse,
-                                         only_user, user_.id, &services_.upkeep, &services_.archive}),
-          .exchange = WarehouseExchange(services_, snapshot, settings(), run),
-          .cancel = run->cancel(),
-          .client = std::move(client),
-          .now = transaction_->began_at().value_or(now),
-          .began_at = now,
-          .settings = std::move(values),
-          .signal =
-              [&signals = services_.signals, only_user, id = user_.id](int32_t pid, bool terminate) {
-                return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user, .user_id = id});
-              },
-          .count_reused =
-              [run, snapshot, warehouse](const sql::ScanCounters& counters) {
-                RequireWarehouse(*snapshot, warehouse);
-                run->CountReused(counters);
-              },
-          .after_waits = work() ? std::function<void()>() : [snapshot] { snapshot->EndLookups(); },
-          .tables_seen = tables_seen_,
-          .operator_bytes = [&cluster = services_.cluster,
-                             warehouse] { return LeastOperatorBytes(*cluster.roster(), warehouse); },
-          .derived = settings().Show(sql::kDerivedFilesSetting) == "off"
-                         ? nullptr
-                         : std::make_shared<sql::DerivedUse>(services_.upkeep, services_.meta.PinDerived(),
-                                                             std::bind_front(&QueryRun::SetServedBy, run),
-                                                             services_.upkeep.step_waits().For(run, warehouse))};
+  return {
+      .snapshot = snapshot,
+      .as_of = as_of,
+      .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->now()), warehouse, only_user,
+                                     user_.id, &services_.upkeep, &services_.archive, derived_rights}),
+      .exchange = WarehouseExchange(services_, snapshot, settings(), run),
+      .cancel = run->cancel(),
+      .client = std::move(client),
+      .now = transaction_->began_at().value_or(now),
+      .began_at = now,
+      .settings = std::move(values),
+      .signal =
+          [&signals = services_.signals, only_user, id = user_.id](int32_t pid, bool terminate) {
+            return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user, .user_id = id});
+          },
+      .count_reused =
+          [run, snapshot, warehouse](const sql::ScanCounters& counters) {
+            RequireWarehouse(*snapshot, warehouse);
+            run->CountReused(counters);
+          },
+      .after_waits = work() ? std::function<void()>() : [snapshot] { snapshot->EndLookups(); },
+      .tables_seen = tables_seen_,
+      .operator_bytes = [&cluster = services_.cluster,
+                         warehouse] { return LeastOperatorBytes(*cluster.roster(), warehouse); },
+      .derived = settings().Show(sql::kDerivedFilesSetting) == "off"
+                     ? nullptr
+                     : std::make_shared<sql::DerivedUse>(services_.upkeep, services_.meta.PinDerived(), derived_rights,
+                                                         std::bind_front(&QueryRun::SetServedBy, run),
+                                                         services_.upkeep.step_waits().For(run, warehouse))};
 }
 
 std::map<std::string, std::string> SessionState::StatementSettings() const {

@@ -107,7 +107,7 @@ Rows Derived(const SystemScope& scope) {
   for (const catalog::TableDefinition& table : scope.snapshot->ListTables(scope.version)) {
     const auto found = scope.snapshot->FindTable(table.name, scope.version);
     if (HidesRows(*found)) continue;
-    for (const sql::DerivedState& state : scope.derived->List(*found)) {
+    for (const sql::DerivedState& state : scope.derived->List(*found, scope.derived_rights)) {
       // These may tell of other tables, and of other users' queries.
       const Cell definition = scope.only_user ? Cell() : state.definition;
       const Cell error = scope.only_user ? Cell() : NullIfEmpty(state.error);
@@ -169,12 +169,11 @@ Rows Users(const SystemScope& scope) {
 }
 
 // The last definition of a table that is dropped and has no heir. Its grants open its past, and come back with UNDROP.
-std::shared_ptr<const catalog::TableDefinition> Dropped(catalog::Snapshot& snapshot, const catalog::Lineage* lineage) {
+std::shared_ptr<const catalog::TableDefinition> Dropped(const catalog::Lineage* lineage) {
   if (!lineage || lineage->last.fate.dropped == catalog::kNever) return nullptr;
   const catalog::Fate& fate = lineage->last.fate;
   if (catalog::IsTemporary(fate.name.schema)) return nullptr;
-  const auto kept = snapshot.DefinitionsOf(lineage->last.id, fate.dropped - 1, fate.dropped - 1);
-  auto table = kept.empty() ? catalog::TableDefinition() : *kept.back().definition;
+  auto table = fate.remains ? *fate.remains->definition : catalog::TableDefinition();
   table.name = fate.name;
   return std::make_shared<catalog::TableDefinition>(std::move(table));
 }
@@ -219,7 +218,7 @@ Rows Grants(const SystemScope& scope) {
       if (id == 0 || live.contains(id)) {
         add(RowsOfGrant(user->name(), grant, id == 0 ? nullptr : &live.at(id), /*is_dropped=*/false));
       } else if (const catalog::Lineage* lineage = lineages.Of(id); lineage && lineage->last.id == id) {
-        if (const auto dropped = Dropped(snapshot, lineage))
+        if (const auto dropped = Dropped(lineage))
           add(RowsOfGrant(user->name(), grant, dropped.get(), /*is_dropped=*/true));
       }
     }

@@ -22,6 +22,7 @@ struct SystemScope {
   uint64_t user_id = 0;
   sql::DerivedHost* derived = nullptr;
   const QueryArchive* archive = nullptr;
+  sql::DerivedRights derived_rights;
 };
 
 sql::SystemTables SystemTables(SystemScope scope);

@@ -301,7 +301,13 @@ void Transaction::Bring(std::vector<catalog::pb::DerivedPart> states, catalog::V
 
 meta::Committed Transaction::Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel) {
   VARVE_CHECK(held_rows_.empty());
-  if (write_.operations().empty() && receipt.request_id.empty()) return {version()};
+  if (write_.operations().empty() && receipt.request_id.empty()) {
+    // A revocation that found nothing to take has nothing to log, but it too may have missed a grant.
+    if (write_.rests_on_rights() &&
+        meta_.Pin("grants", meta::PinScope::kTablesRead, cancel)->users()->rights_changed() > version())
+      throw Error(sqlstate::kWriteConflict, "grants have changed meanwhile, so the revocation could miss some");
+    return {version()};
+  }
   NameWriter();
   write_.set_user_name(user);
   write_.set_request_id(receipt.request_id);
@@ -312,7 +318,7 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
   write_.mutable_policies_read()->Assign(policies_read_.begin(), policies_read_.end());
   write_.mutable_dependents_read()->Assign(dependents_read_.begin(), dependents_read_.end());
   if (const auto policies = base_->policy_use()) {
-    write_.set_rests_on_rights(policies->has_asked_rights);
+    if (policies->has_asked_rights) NoteRightsRead();
     for (const catalog::TableId table : policies->TablesRead()) NoteRead(table, {});
   }
   write_.mutable_objects_read()->Assign(objects_read_.begin(), objects_read_.end());

@@ -87,6 +87,8 @@ class Transaction {
   void NotePoliciesRead(catalog::TableId table);
   void NotePoliciesCopied(catalog::TableId table);  // A read only if the transaction also changes that table.
   void NoteDependentsRead(catalog::TableId table);
+  // The commit gets 40001 if any role or grant has changed since the snapshot.
+  void NoteRightsRead() { write_.set_rests_on_rights(true); }
   // All or none: throws if the catalog would refuse them, or 54000 if the transaction would be too large.
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();

@@ -1,4 +1,4 @@
-#include "catalog/access/users.h"
+#include "catalog/access/rights.h"
 #include "coordinator/settings/settings.h"
 #include "coordinator/upkeep/builder.h"
 #include "coordinator/write/rewrites.h"
@@ -6,11 +6,12 @@
 
 namespace varve::coordinator {
 
-sql::StatementContext ContextOfUpkeep(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
-                                      std::shared_ptr<Cancellation> cancel, sql::SettingValues settings) {
-  sql::StatementContext context{.snapshot = std::move(snapshot),
+sql::StatementContext ContextOfUpkeep(const Services& services, const catalog::Principal& author,
+                                      std::shared_ptr<catalog::Snapshot> snapshot, std::shared_ptr<Cancellation> cancel,
+                                      sql::SettingValues settings) {
+  sql::StatementContext context{.snapshot = catalog::SeenBy(author, std::move(snapshot)),
                                 .cancel = std::move(cancel),
-                                .client = sql::ClientFacts(catalog::kAdminUser),
+                                .client = sql::ClientFacts(author.name),
                                 .settings = std::move(settings)};
   context.now = context.began_at = WallNow();
   context.settings.insert_range(Settings(services.engine, "").all());
@@ -20,7 +21,7 @@ sql::StatementContext ContextOfUpkeep(const Services& services, std::shared_ptr<
 }
 
 sql::StatementContext BuildTools::Context() const {
-  sql::StatementContext context = ContextOfUpkeep(services, snapshot, cancel);
+  sql::StatementContext context = ContextOfUpkeep(services, {catalog::kAdminUser}, snapshot, cancel);
   context.exchange = exchange;
   context.as_of = as_of;
   return context;

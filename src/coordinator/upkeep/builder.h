@@ -5,14 +5,17 @@
 #include <string>
 #include <vector>
 
+#include "catalog/access/users.h"
 #include "catalog/derived/derived_files.h"
 #include "coordinator/services/services.h"
 
 namespace varve::coordinator {
 
-// With all rights, no reuse and no exchange. The settings that are left out have their defaults.
-sql::StatementContext ContextOfUpkeep(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
-                                      std::shared_ptr<Cancellation> cancel, sql::SettingValues settings = {});
+// All of upkeep's queries are bound through this, with the name and today's rights of the user who wrote their text. It
+// has no reuse and no exchange, and the settings that are left out have their defaults. Throws 28000 if she is dropped.
+sql::StatementContext ContextOfUpkeep(const Services& services, const catalog::Principal& author,
+                                      std::shared_ptr<catalog::Snapshot> snapshot, std::shared_ptr<Cancellation> cancel,
+                                      sql::SettingValues settings = {});
 
 // One part to build.
 struct BuildJob {
@@ -26,6 +29,7 @@ struct BuildJob {
 // What one job may use. Whatever it uploads that its part does not name is swept.
 struct BuildTools {
   // For a query in DuckDB's dialect and UTC, with all rights and no derived files, at `snapshot` and on `exchange`.
+  // Upkeep must have written it, and it must read other tables as their files: a name may mean a user's view by now.
   sql::StatementContext Context() const;
   // The same, but the table has only these of its files.
   sql::StatementContext ContextOver(const std::vector<catalog::pb::DataFile>& sources) const;

@@ -214,8 +214,8 @@ StateMaker::StateMaker(const Visit& visit, Pace pace, sql::ClassMaps& class_maps
 Duration StateMaker::Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job) {
   const Duration work = visit_.WithTools(pace_, [&](const BuildTools& tools) {
     sql::StatementContext context = tools.Context();
-    context.derived =
-        std::make_shared<sql::DerivedUse>(tools.services.upkeep, tools.services.meta.PinDerived(), nullptr);
+    context.derived = std::make_shared<sql::DerivedUse>(tools.services.upkeep, tools.services.meta.PinDerived(),
+                                                        sql::DerivedRights(), nullptr);
     job(tools, sql::SummaryTarget(tools.services.engine, std::move(context), *tools.table, answers_, class_maps_));
   });
   work_ += work.count();

@@ -6,7 +6,6 @@
 
 #include "base/cancel_scope.h"
 #include "base/fallback.h"
-#include "catalog/access/rights.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/names.h"
 #include "catalog/state/state.h"
@@ -136,11 +135,11 @@ int Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel)
   const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, *cancel);
   // Its user's row policies add to what it needs.
   const pb::QueryRecord run = offered.spending.run->Record();
-  const auto as_seen = catalog::SeenBy({run.user_name(), run.user_id()}, snapshot);
   const PlanningLimit limit(*cancel);
   sql::QueryNeeds needs =
       services_.engine.NeedsOf(offered.query, offered.parameters,
-                               ContextOfUpkeep(services_, as_seen, limit.cancel(), std::move(offered.settings)));
+                               ContextOfUpkeep(services_, {run.user_name(), run.user_id()}, snapshot, limit.cancel(),
+                                               std::move(offered.settings)));
   uint64_t pause = kPauseForEachWork;
   for (const auto& [table, scan] : needs.scans) {
     if (!offered.listed.contains(table->definition().id) || catalog::IsTemporary(table->definition().name.schema))

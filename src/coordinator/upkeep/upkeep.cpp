@@ -9,6 +9,7 @@
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
+#include "sql/copies/frozen_look_ups.h"
 #include "sql/summary/definitions.h"
 #include "sql/summary/states.h"
 
@@ -42,18 +43,21 @@ struct Coverage {
   uint64_t rows = 0;
 };
 
-Coverage CoverageOf(const catalog::DerivedSet& set, const catalog::Table& table, const catalog::Catalog& newest) {
+Coverage CoverageOf(const catalog::DerivedSet& set, const catalog::Table& table, const catalog::Catalog& newest,
+                    const sql::DerivedRights& rights) {
   Coverage coverage;
   if (!IsSummary(set)) {
     for (const catalog::LiveFile& live : table.Prune({})) {
       const catalog::DerivedPart* part = set.PartOf(live.file);
-      if (part) coverage.rows += live.file.row_count();
-      if (part && !std::ranges::contains(coverage.parts, part)) coverage.parts.push_back(part);
+      if (!part || (!rights.are_all() && !rights.Allow(sql::FrozenLookUpsOf(set, *part)))) continue;
+      coverage.rows += live.file.row_count();
+      if (!std::ranges::contains(coverage.parts, part)) coverage.parts.push_back(part);
     }
   } else if (const catalog::DerivedPart* state = sql::ServingState(set, table, NewestLookedUp(newest))) {
     coverage = {{state}, state->stored.state().rows()};
   } else if (const catalog::DerivedPart* latest = sql::LatestState(set, table.definition().id)) {
-    coverage.parts = {latest};
+    // It may have looked up an earlier table of the same name.
+    if (rights.are_all() || sql::ColumnsLookedUpBy(set.definition->stored).empty()) coverage.parts = {latest};
   }
   return coverage;
 }
@@ -332,7 +336,7 @@ void Upkeep::ForgetPassedFailures() {
   });
 }
 
-std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
+std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table, const sql::DerivedRights& rights) {
   const catalog::TableDefinition& definition = table.definition();
   const auto registry = services_.meta.PinDerived();
   std::map<catalog::DefinitionId, std::pair<catalog::pb::DerivedDefinition, bool>> all;
@@ -343,7 +347,7 @@ std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
   std::vector<sql::DerivedState> states;
   for (const auto& [id, entry] : all) {
     const auto& [derived, is_chosen] = entry;
-    if (!catalog::Fits(derived, definition)) continue;
+    if (!catalog::Fits(derived, definition) || !rights.Allow(sql::ColumnsLookedUpBy(derived))) continue;
     sql::DerivedState& state = states.emplace_back(sql::NameOfDerived(definition, derived), derived.kind(), is_chosen);
     state.definition = derived.kind() == catalog::pb::DerivedDefinition::SUMMARY
                            ? sql::Describe(sql::SummaryOf(derived), definition)
@@ -352,7 +356,7 @@ std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
       std::tie(state.spares, state.costs) = std::pair(balance->spares, balance->costs);
     if (!registry->sets().contains(id)) continue;
     const catalog::DerivedSet& set = *registry->sets().at(id);
-    const Coverage coverage = CoverageOf(set, table, services_.meta.CopyCatalog());
+    const Coverage coverage = CoverageOf(set, table, services_.meta.CopyCatalog(), rights);
     state.rows_covered = coverage.rows;
     for (const catalog::DerivedPart* part : coverage.parts) {
       state.bytes += catalog::BytesOf(part->stored);

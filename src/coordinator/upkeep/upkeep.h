@@ -49,7 +49,7 @@ class Upkeep : public sql::DerivedHost {
   void RunLater(catalog::TableId table, std::string warehouse, Errands::Work work) override {
     errands_.Add({table, std::move(warehouse), std::move(work)});
   }
-  std::vector<sql::DerivedState> List(const catalog::Table& table) override;
+  std::vector<sql::DerivedState> List(const catalog::Table& table, const sql::DerivedRights& rights) override;
 
  private:
   using Outcome = UpkeepPlanner::Outcome;

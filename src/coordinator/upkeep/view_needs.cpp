@@ -10,6 +10,7 @@
 #include "catalog/state/state.h"
 #include "coordinator/upkeep/builder.h"
 #include "coordinator/upkeep/planning_limit.h"
+#include "sql/bind/view_maker.h"
 #include "sql/derived/query_needs.h"
 #include "sql/syntax/quoted_name.h"
 
@@ -29,15 +30,16 @@ struct Schema {
 };
 
 Schema SchemaOf(const catalog::Catalog& catalog) {
-  Schema schema;
+  Schema schema{.hash = catalog.users()->rights_changed()};
   for (const auto& [id, history] : catalog.state().tables.all()) {
     const auto table = history.At(catalog.version());
     if (!table || catalog::IsTemporary(table->definition().name.schema)) continue;
     const catalog::TableDefinition& definition = table->definition();
     if (definition.options.is_materialized()) schema.materialized_views.insert(id);
     // Sizes tell facts from dimensions.
-    schema.hash = HashBytes(fmt::format("{} {} {} {} {}", schema.hash, id, catalog::DisplayName(definition.name),
-                                        definition.columns_changed, std::bit_width(table->row_count())));
+    schema.hash = HashBytes(fmt::format("{} {} {} {} {} {}", schema.hash, id, catalog::DisplayName(definition.name),
+                                        definition.columns_changed, std::bit_width(table->row_count()),
+                                        definition.options.row_security().is_enabled()));
   }
   return schema;
 }
@@ -57,6 +59,18 @@ std::set<catalog::NameKey> ReadersOf(const catalog::TableName& table,
     }
   }
   return readers;
+}
+
+// An earlier release recorded no maker, but an ordinary user got ADMIN on her view along with it.
+catalog::Principal AuthorOf(const catalog::TableDefinition& view, catalog::Snapshot& snapshot) {
+  if (auto maker = sql::MakerOf(view)) return *std::move(maker);
+  const std::optional<catalog::Fate> fate = snapshot.FateOf(view.id, snapshot.version());
+  for (const auto users = snapshot.users(); const catalog::pb::User* user : users->All()) {
+    const catalog::pb::Grant* grant = catalog::FindGrant(*user, catalog::OnTable(view.id));
+    if (user->id() != 0 && grant && grant->level() == catalog::pb::ADMIN && fate && grant->since() <= fate->created)
+      return {user->name(), user->id()};
+  }
+  return {catalog::kAdminUser};
 }
 
 }  // namespace
@@ -97,10 +111,12 @@ void ViewNeeds::PlanView(const catalog::TableDefinition& view, const std::shared
     const PlanningLimit limit(cancel);
     const auto read =
         sql::Parse(fmt::format("FROM {}.{}", sql::QuotedName(view.name.schema), sql::QuotedName(view.name.name)));
-    const sql::QueryNeeds found = services_.engine.NeedsOf(std::get<sql::Query>(read.at(0).body), {},
-                                                           ContextOfUpkeep(services_, snapshot, limit.cancel()));
+    const sql::QueryNeeds found =
+        services_.engine.NeedsOf(std::get<sql::Query>(read.at(0).body), {},
+                                 ContextOfUpkeep(services_, AuthorOf(view, *snapshot), snapshot, limit.cancel()));
     for (const auto& [table, definition] : found.definitions) {
-      if (definition.kind() == catalog::pb::DerivedDefinition::SUMMARY)
+      // A view below it may have been replaced since it was made, and by another user.
+      if (found.is_materializable && definition.kind() == catalog::pb::DerivedDefinition::SUMMARY)
         needs[table->definition().id].push_back(definition);
     }
   } catch (...) {

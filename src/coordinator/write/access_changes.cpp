@@ -4,8 +4,10 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "catalog/access/policies.h"
 #include "catalog/names.h"
 #include "catalog/tables/column_origins.h"
+#include "catalog/tables/family.h"
 #include "catalog/tables/lineage.h"
 #include "coordinator/services/copy_locations.h"
 #include "coordinator/transaction/operations.h"
@@ -25,14 +27,12 @@ std::string VerifierOf(const std::string& password) {
   return pgwire::IsScramVerifier(password) ? password : pgwire::MakeScramVerifier(password);
 }
 
-// Whether the revocation names that grant, which is on a table whose last version is `last`.
-bool Reaches(const sql::ChangeGrants& statement, const Grant& grant, catalog::Snapshot& snapshot,
-             catalog::Version last) {
+// Whether the revocation names that grant. `last` is the last definition of its table, or null if that is unknown.
+bool Reaches(const sql::ChangeGrants& statement, const Grant& grant, const catalog::TableDefinition* last) {
   if (grant.scope() == Grant::TABLE) return statement.columns.empty();
   if (statement.level != catalog::pb::READ) return false;
-  const auto definitions = snapshot.DefinitionsOf(grant.table_id(), last, last);
-  if (statement.columns.empty() || definitions.empty()) return true;
-  return std::ranges::any_of(definitions.back().definition->columns, [&](const catalog::pb::Column& column) {
+  if (statement.columns.empty() || !last) return true;
+  return std::ranges::any_of(last->columns, [&](const catalog::pb::Column& column) {
     return std::to_string(column.id()) == grant.name() &&
            std::ranges::contains(statement.columns, Lowercase(column.name()), Lowercase);
   });
@@ -61,13 +61,37 @@ bool HasDropped(const Transaction& transaction, catalog::TableId table) {
   });
 }
 
-bool WasCalled(catalog::Snapshot& snapshot, catalog::TableId table, const catalog::Lineage& lineage,
-               const NameTest& is_named) {
-  const auto had_name = [&](const catalog::DatedDefinition& dated) { return is_named(dated.definition->name); };
-  const catalog::Fate& fate = lineage.last.fate;
-  return is_named &&
-         (is_named(fate.name) || std::ranges::any_of(snapshot.DefinitionsOf(table, 0, snapshot.version()), had_name));
-}
+// Tells which tables have had a name, themselves or through those that they replaced or brought back. It goes by the
+// families' record of names, which does not depend on the versions that are kept.
+class Callings {
+ public:
+  Callings(catalog::Snapshot& snapshot, catalog::Lineages& lineages, const NameTest& is_named)
+      : snapshot_(snapshot), lineages_(lineages), is_named_(is_named) {}
+
+  bool Include(const catalog::Lineage& lineage) {
+    if (!is_named_) return false;
+    if (is_named_(lineage.last.fate.name)) return true;
+    if (!examined_.contains(lineage.last.id)) Examine(snapshot_.FamilyOf(lineage.last.id, snapshot_.version()));
+    return called_.contains(lineage.last.id);
+  }
+
+ private:
+  void Examine(const catalog::Family& family) {
+    examined_.insert_range(family.members);
+    for (const catalog::Family::Name& name : family.names) {
+      if (!is_named_({name.key.first, name.key.second})) continue;
+      for (const catalog::TableId table : name.leavers | std::views::keys) {
+        if (const catalog::Lineage* lineage = lineages_.Of(table)) called_.insert(lineage->last.id);
+      }
+    }
+  }
+
+  catalog::Snapshot& snapshot_;
+  catalog::Lineages& lineages_;
+  const NameTest& is_named_;
+  std::set<catalog::TableId> examined_;
+  std::set<catalog::TableId> called_;  // Each is the last of its line.
+};
 
 // Grants also lie on dropped tables that had such a name, which their administrators may take away, and on those that
 // an earlier release replaced by `live`. Gives whether there is such a table.
@@ -77,6 +101,7 @@ bool RevokeOnDropped(const Transaction& transaction, const sql::ChangeGrants& st
   catalog::Lineages lineages(committed, transaction.version());
   const catalog::Rights rights = transaction.rights();
   const auto users = transaction.snapshot()->users();
+  Callings callings(committed, lineages, is_named);
   bool found = false;
   for (const std::string& user : statement.users) {
     for (Grant grant : users->Require(user).grants()) {
@@ -84,11 +109,11 @@ bool RevokeOnDropped(const Transaction& transaction, const sql::ChangeGrants& st
       if (!lineage) continue;
       const bool is_gone = lineage->last.fate.dropped != catalog::kNever || HasDropped(transaction, lineage->last.id);
       const bool precedes = lineage->dropped != catalog::kNever && live && lineage->last.id == live->definition().id;
-      if (!precedes && (!is_gone || !WasCalled(committed, grant.table_id(), *lineage, is_named) ||
-                        rights.On(*lineage) < catalog::pb::ADMIN))
-        continue;
+      if (!precedes && (!is_gone || !callings.Include(*lineage) || rights.On(*lineage) < catalog::pb::ADMIN)) continue;
       found = true;
-      if (!Reaches(statement, grant, committed, std::min(lineage->dropped - 1, transaction.version()))) continue;
+      const catalog::Lineage::Member own{
+          grant.table_id(), committed.FateOf(grant.table_id(), committed.version()).value_or(catalog::Fate())};
+      if (!Reaches(statement, grant, catalog::LastDefinition(committed, committed.version(), own).get())) continue;
       Operation& operation = operations.emplace_back();
       operation.set_label("REVOKE");
       if (precedes) *operation.mutable_table() = RefOf(live->definition());
@@ -219,35 +244,61 @@ void EndUsage(Transaction& transaction, sql::ChangeGrants statement) {
     RefuseIfTablesStayOpen(schema.name, statement.users, *transaction.snapshot());
 }
 
-// Whether `held` gives some of what the statement has revoked on `object`, which lies within it.
-bool StillGives(const Grant& held, const sql::ChangeGrants& revocation, const std::string& object) {
-  if (revocation.scope == Grant::LOCATION) {
-    return held.scope() == Grant::LOCATION && object.starts_with(held.name()) &&
-           (held.actions() & revocation.actions) != 0;
+// This is one thing that a revocation names, by the grants that cover it.
+struct Revoked {
+  bool IsCoveredBy(const Grant& held) const {
+    if (held.table_id() != 0) return tables.contains(held.table_id());
+    if (held.scope() != scope) return false;
+    return scope == Grant::LOCATION ? name.starts_with(held.name()) || held.name().starts_with(name)
+                                    : held.name() == name;
   }
-  if (held.scope() != Grant::SCHEMA || held.name() != object) return false;
+
+  Grant::Scope scope;
+  std::string name;                                // For a table, this is its schema.
+  std::map<catalog::TableId, std::string> tables;  // These have their names.
+};
+
+Revoked RevokedAs(const Transaction& transaction, const sql::ChangeGrants& revocation,
+                  const catalog::TableName& object) {
+  if (revocation.scope == Grant::LOCATION) return {Grant::LOCATION, FolderNamed(object.name)};
+  if (revocation.scope != Grant::TABLE) return {revocation.scope, Lowercase(object.name)};
+  Revoked revoked{Grant::SCHEMA, Lowercase(object.name)};
+  if (revocation.all_tables) {
+    for (const auto& table : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
+      if (Lowercase(table.name.schema) == revoked.name) revoked.tables[table.id] = catalog::DisplayName(table.name);
+    }
+    return revoked;
+  }
+  const auto table = transaction.Find(object);
+  if (!table) return {Grant::SCHEMA};
+  const catalog::TableDefinition& found = table->definition();
+  return {Grant::SCHEMA, Lowercase(found.name.schema), {{found.id, catalog::DisplayName(found.name)}}};
+}
+
+// Whether `held` gives some of what the statement has revoked.
+bool StillGives(const Grant& held, const sql::ChangeGrants& revocation) {
+  if (held.scope() == Grant::COLUMN && !revocation.columns.empty()) return false;  // It may be of another column.
   return (revocation.level != catalog::pb::NONE && held.level() >= revocation.level) ||
-         (revocation.actions != 0 && held.level() >= catalog::pb::WRITE);
+         (revocation.actions & held.actions()) != 0 || (revocation.actions != 0 && held.level() >= catalog::pb::WRITE);
 }
 
 }  // namespace
 
 std::vector<std::string> NoticesOfWiderGrants(const Transaction& transaction, const sql::ChangeGrants& revocation) {
-  const bool is_of_location = revocation.scope == Grant::LOCATION;
-  if (!is_of_location && revocation.scope != Grant::TABLE) return {};
   const auto users = transaction.snapshot()->users();
   std::set<std::string> notices;
   for (const catalog::TableName& object : revocation.objects) {
-    const auto table = is_of_location || revocation.all_tables ? nullptr : transaction.Find(object);
-    const std::string place = is_of_location          ? FolderNamed(object.name)
-                              : revocation.all_tables ? object.name
-                              : table                 ? Lowercase(table->definition().name.schema)
-                                                      : "";
+    const Revoked revoked = RevokedAs(transaction, revocation, object);
     for (const std::string& user : revocation.users) {
-      for (const Grant& held : users->Require(user).grants()) {
-        if (!StillGives(held, revocation, place)) continue;
-        notices.insert(fmt::format("\"{}\" still has that through a grant on {} \"{}\"; revoke that too", user,
-                                   Lowercase(Grant::Scope_Name(held.scope())), held.name()));
+      for (const auto& [role, since] : users->WithRoles(users->Require(user))) {
+        for (const Grant& held : role->grants()) {
+          if (!revoked.IsCoveredBy(held) || !StillGives(held, revocation)) continue;
+          const bool is_of_table = held.table_id() != 0;
+          notices.insert(fmt::format("\"{}\" still has that through a grant{} on {} \"{}\"; revoke that too", user,
+                                     role->name() == user ? "" : fmt::format(" to \"{}\"", role->name()),
+                                     is_of_table ? "table" : Lowercase(Grant::Scope_Name(held.scope())),
+                                     is_of_table ? revoked.tables.at(held.table_id()) : held.name()));
+        }
       }
     }
   }
@@ -267,6 +318,9 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statemen
 }
 
 void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statement) {
+  // Such a revocation is expanded at the snapshot, and would miss a grant that commits after that.
+  if (statement.revoke && (statement.all_tables || statement.scope == Grant::LOCATION) && !ChangesNothing(statement))
+    transaction.NoteRightsRead();
   if (statement.scope == Grant::LOCATION) return StageOnLocations(transaction, statement);
   if (statement.ends_usage) return EndUsage(transaction, statement);
   std::vector<Operation> operations;

@@ -22,6 +22,7 @@
 #include "sql/bind/source_recorder.h"
 #include "sql/bind/stars.h"
 #include "sql/bind/table_entries.h"
+#include "sql/bind/view_maker.h"
 #include "sql/bind/view_sources.h"
 #include "sql/dialect/catalog_spellings.h"
 #include "sql/dialect/old_views.h"
@@ -250,7 +251,14 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     recorder.Finish();
     return result;
   }();
-  if (view.is_materialized) CheckMaterializable(connection);
+  if (view.is_materialized) {
+    CheckMaterializable(connection);
+    const StatementContext& context = StatementState::Find(connection)->context;
+    const std::string name = context.client.user();
+    const auto users = context.snapshot->users();
+    sources.mutable_maker()->set_written(name);
+    if (const catalog::pb::User* maker = users->Find(name)) sources.mutable_maker()->set_id(maker->id());
+  }
   if (view.column_names.size() > bound.names.size()) {
     throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
   }
@@ -290,6 +298,12 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
                       query.dialect == Dialect::kPostgres ? kPostgresMark : kDuckDbMark, before, text,
                       stars.any ? "\n)" : ""),
           std::move(columns), RetainedWith(sources, *StatementState::Find(connection))};
+}
+
+std::optional<catalog::Principal> MakerOf(const catalog::TableDefinition& view) {
+  const StoredView stored(view);
+  if (!stored.sources.has_maker()) return std::nullopt;
+  return catalog::Principal{stored.sources.maker().written(), stored.sources.maker().id()};
 }
 
 std::string QueryOfView(const catalog::TableDefinition& view) {

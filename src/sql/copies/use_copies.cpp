@@ -16,6 +16,7 @@
 #include "placement/scan_keys.h"
 #include "sql/copies/copy_columns.h"
 #include "sql/copies/copy_index.h"
+#include "sql/copies/frozen_look_ups.h"
 #include "sql/copies/key_classes.h"
 #include "sql/derived/copy_order.h"
 #include "sql/hidden_columns.h"
@@ -137,6 +138,8 @@ class Chooser {
       return known->second;
     };
     std::map<catalog::PartId, Offer> offers = FilesByPart(set);
+    if (const DerivedRights& rights = derived_.rights(); !rights.are_all())
+      std::erase_if(offers, [&](const auto& entry) { return !rights.Allow(FrozenLookUpsOf(set, *entry.second.part)); });
     derived_.NoteUnused(table_, set, offers.empty() ? "it is not built for these files" : "it would save too little");
     awaits_copy_ |= offers.empty() && (!keys || keys->ranges.size() <= kMostRangesOfFewClasses);
     for (Offer& offer : offers | std::views::values) {
@@ -191,6 +194,7 @@ class Chooser {
         files.Add(EntryOf(reading));
       }
       derived_.NoteServed(table_, *offer.set, offer.files.size());
+      derived_.NoteLookedUp(FrozenLookUpsOf(*offer.set, *offer.part));
       if (!largest || RowsOfPart(offer) > RowsOfPart(*largest)) largest = &offer;
     }
     if (!std::ranges::contains(is_replaced, true)) return false;

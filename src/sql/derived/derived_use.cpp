@@ -14,6 +14,7 @@ std::vector<const catalog::DerivedSet*> DerivedUse::SetsFor(const catalog::Table
                                                             DerivedDefinition::Kind kind) const {
   if (has_given_up_) return {};
   auto sets = files_.back()->SetsFor(table, kind);
+  std::erase_if(sets, [&](const catalog::DerivedSet* set) { return !rights_.Allow(*set); });
   was_offered_ |= !sets.empty();
   return sets;
 }
@@ -42,6 +43,7 @@ void DerivedUse::NoteListed(const catalog::Table& table,
 }
 
 void DerivedUse::NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files) {
+  if (NoteOf(table, set).files == 0) NoteLookedUp(ColumnsLookedUpBy(set.definition->stored));
   NoteOf(table, set).files += files;
   last_served_ = set.id;
   std::vector<std::string_view> names;

@@ -10,6 +10,7 @@
 #include "base/cancel.h"
 #include "base/error.h"
 #include "catalog/derived/derived_files.h"
+#include "sql/derived/derived_rights.h"
 
 namespace varve::sql {
 
@@ -50,7 +51,7 @@ class DerivedHost {
   virtual void NoteWanted(catalog::DefinitionId summary) = 0;
   // Has a thread of its own call `work`, with a context for queries on that warehouse, unless too much is waiting.
   virtual void RunLater(catalog::TableId table, std::string warehouse, std::function<void(StatementContext)> work) = 0;
-  virtual std::vector<DerivedState> List(const catalog::Table& table) = 0;
+  virtual std::vector<DerivedState> List(const catalog::Table& table, const DerivedRights& rights) = 0;
 };
 
 // A statement would read about so many rows of the table, because each of these summaries lags behind its version.
@@ -68,12 +69,17 @@ using AwaitStep = std::function<std::shared_ptr<const catalog::DerivedFiles>(con
 class DerivedUse {
  public:
   // `show` gets the text for sys.queries whenever that changes.
-  DerivedUse(DerivedHost& host, std::shared_ptr<const catalog::DerivedFiles> files,
+  DerivedUse(DerivedHost& host, std::shared_ptr<const catalog::DerivedFiles> files, DerivedRights rights,
              std::function<void(std::string)> show, AwaitStep await_step = {})
-      : host_(host), files_{std::move(files)}, show_(std::move(show)), await_step_(std::move(await_step)) {}
+      : host_(host),
+        files_{std::move(files)},
+        rights_(std::move(rights)),
+        show_(std::move(show)),
+        await_step_(std::move(await_step)) {}
 
   DerivedHost& host() const { return host_; }
-  // None once the statement has given them up.
+  const DerivedRights& rights() const { return rights_; }
+  // Only those that the user's rights allow, and none once the statement has given them up.
   std::vector<const catalog::DerivedSet*> SetsFor(const catalog::TableDefinition& table,
                                                   catalog::pb::DerivedDefinition::Kind kind) const;
   // Returns whether SetsFor now gives a set that serves. Those that it gave earlier stay valid.
@@ -88,6 +94,10 @@ class DerivedUse {
   double work() const { return work_; }
   // A scan of the table reads the set in place of so many of its files.
   void NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files);
+  // The order of the statement's rows may follow from these columns too.
+  void NoteLookedUp(const LookedUpColumns& columns) { looked_up_.insert_range(columns); }
+  // These are all that went into the files which have served it.
+  const LookedUpColumns& looked_up() const { return looked_up_; }
   catalog::DefinitionId last_served() const { return last_served_; }
   // The reason reads like "it lacks the column price".
   void NoteUnused(const catalog::TableDefinition& table, const catalog::DerivedSet& set, std::string_view reason);
@@ -109,11 +119,13 @@ class DerivedUse {
 
   DerivedHost& host_;
   std::vector<std::shared_ptr<const catalog::DerivedFiles>> files_;  // The last is the newest.
+  const DerivedRights rights_;
   const std::function<void(std::string)> show_;
   const AwaitStep await_step_;
   std::map<std::pair<catalog::TableId, catalog::DefinitionId>, Note> notes_;
   std::map<catalog::pb::DerivedDefinition::Kind, std::string> first_reasons_;
   std::map<catalog::TableId, Listing> listed_;
+  LookedUpColumns looked_up_;
   double work_ = 0;
   catalog::DefinitionId last_served_ = 0;
   mutable bool was_offered_ = false;

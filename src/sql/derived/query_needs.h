@@ -35,6 +35,8 @@ struct QueryNeeds {
   std::vector<OfTable<ScanNeed>> scans;
   // The smallest summaries that serve it, and the sorted copy that it spells, if it only selects and sorts.
   std::vector<OfTable<catalog::pb::DerivedDefinition>> definitions;
+  // No policy binds it, and its rows follow from its tables alone, whoever reads it.
+  bool is_materializable = false;
 };
 
 // Whether a sorted copy of the table can be ordered by it.

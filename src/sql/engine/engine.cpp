@@ -426,7 +426,11 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     workspace->state().makes_table = workspace->state().feeds_plans = true;
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
     InlineConstantSubqueries(*bound.plan);
-    return FindNeeds(*bound.binder, std::move(bound.plan));
+    const bool is_materializable =
+        RuledTables(workspace->connection()).empty() && workspace->state().stability.other_input.empty();
+    QueryNeeds needs = FindNeeds(*bound.binder, std::move(bound.plan));
+    needs.is_materializable = is_materializable;
+    return needs;
   });
 }
 

@@ -17,7 +17,7 @@ constexpr size_t kBytesPerColumn = 128;
 
 }  // namespace
 
-ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot,
+ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot, const DerivedRights& rights,
                                      const std::function<int32_t()>& today, const ContentFinder& content_of,
                                      const Cancellation& cancel) {
   std::shared_ptr<const KeptResult> result = results_.Find(key);
@@ -25,7 +25,7 @@ ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& 
   for (int waits = 0;; ++waits) {
     if (result && !result->rows) waits = kMostWaits;
     if (result && result->rows && (!result->today || *result->today == today()) &&
-        result->reads.HoldAt(snapshot, content_of)) {
+        result->reads.HoldAt(snapshot, content_of) && rights.Allow(result->looked_up)) {
       first_sights_.NoteHit();
       return {.result = std::move(result)};
     }
@@ -74,6 +74,7 @@ void ResultCache::Lead::Keep(std::shared_ptr<const KeptResult> result) {
   if (const auto kept = cache_.results_.Find(key_); !kept || kept->version <= result->version) {
     size_t bytes = kBytesPerResult + (result->rows ? result->rows->capacity() : 0) + result->reads.bytes();
     for (const std::string& name : result->names) bytes += kBytesPerColumn + name.size();
+    bytes += result->looked_up.size() * 2 * sizeof(LookedUpColumn);
     cache_.results_.Insert(key_, result, bytes);
   }
   const std::lock_guard lock(cache_.mutex_);

@@ -12,6 +12,7 @@
 
 #include "base/bounded_map.h"
 #include "sql/cursor.h"
+#include "sql/derived/derived_rights.h"
 #include "sql/reuse/first_sights.h"
 #include "sql/reuse/table_reads.h"
 #include "sql/statement.h"
@@ -27,6 +28,7 @@ struct KeptResult {
   duckdb::vector<duckdb::LogicalType> types;
   std::optional<std::string> rows;  // As a batch; empty if they were too many, so that nobody waits for them again.
   ScanCounters scanned;
+  LookedUpColumns looked_up;  // By the derived files that gave its rows their order.
 };
 
 // Whole results, and the executions that are about to give one. Thread-safe.
@@ -62,8 +64,8 @@ class ResultCache {
 
   // The answer at `snapshot` and on the date that `today` gives, or the task of computing it. May wait for another
   // execution; throws if canceled.
-  Found Find(const std::string& key, catalog::Snapshot& snapshot, const std::function<int32_t()>& today,
-             const ContentFinder& content_of, const Cancellation& cancel);
+  Found Find(const std::string& key, catalog::Snapshot& snapshot, const DerivedRights& rights,
+             const std::function<int32_t()>& today, const ContentFinder& content_of, const Cancellation& cancel);
 
  private:
   struct Flight {

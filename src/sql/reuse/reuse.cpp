@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/metrics.h"
+#include "sql/derived/derived_use.h"
 #include "sql/keys/contents.h"
 #include "sql/run/query_cursor.h"
 #include "sql/savings.h"
@@ -131,7 +132,11 @@ std::unique_ptr<Cursor> Reuse::Answer(const ReuseKey& key, std::unique_ptr<Works
   const ContentFinder content_of = [&](const auto& table, const TableColumns& columns) {
     return workspace->Run([&] { return ContentOf(workspace->connection(), table, columns); });
   };
-  auto [kept, lead] = results_.Find(key.digest(), *state.context.snapshot, today, content_of, *state.context.cancel);
+  // The key has the setting that turns derived files off, so without them no result comes from one.
+  const std::shared_ptr<DerivedUse> derived = state.context.derived;
+  const DerivedRights no_limits;
+  auto [kept, lead] = results_.Find(key.digest(), *state.context.snapshot, derived ? derived->rights() : no_limits,
+                                    today, content_of, *state.context.cancel);
   if (kept) return Replay(std::move(workspace), std::move(kept));
 
   const Watchers watchers = Watch(*workspace);
@@ -152,7 +157,8 @@ std::unique_ptr<Cursor> Reuse::Answer(const ReuseKey& key, std::unique_ptr<Works
     if (!can_keep()) return;
     lead->Keep(std::make_shared<KeptResult>(
         state.context.snapshot->version(), *reads, state.stability.reads_today ? std::optional(today()) : std::nullopt,
-        execution->names(), execution->types(), std::move(rows), watchers.exchange->scanned()));
+        execution->names(), execution->types(), std::move(rows), watchers.exchange->scanned(),
+        derived ? derived->looked_up() : LookedUpColumns()));
   });
   const Execution& described = *execution;
   return MakeCursor(std::move(workspace), described.names(), described.types(),

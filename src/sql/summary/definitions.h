@@ -3,7 +3,7 @@
 #include <string>
 
 #include "catalog/derived/derived_files.h"
-#include "sql/summary/summary.pb.h"
+#include "sql/derived/summary.pb.h"
 
 // What summaries hold, and which can stand in for which.
 namespace varve::sql {

@@ -361,3 +361,11 @@ def test_todays_date_is_the_makers_also_beside_an_array(sales):
         CREATE POLICY p ON sales USING (current_date < ANY (days))""")
     sales.ann.execute("SET timezone = 'Pacific/Pago_Pago'")
     assert sales.amounts() == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 7034")
+def test_the_catalog_shows_a_condition_with_todays_names(sales):
+    sales.run(f"{ENABLE}; CREATE POLICY own ON sales USING (shop = 1)")
+    sales.run("ALTER TABLE sales RENAME shop TO old_shop; ALTER TABLE sales RENAME origin TO shop")
+    [(shown,)] = answer(sales.admin, f"SELECT qual FROM pg_policies WHERE schemaname = '{sales.schema}'")
+    assert outcome(sales.admin, f"SELECT amount FROM sales WHERE {shown}") == sales.amounts() == [10]

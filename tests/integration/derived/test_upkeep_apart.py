@@ -111,6 +111,9 @@ def test_a_measure_that_fails_on_a_row_tells_only_administrators(db, ada, measur
     ada.execute("CREATE VIEW desk.lines AS SELECT 1 AS tenant, 1 AS amount")
     ada.execute("CREATE MATERIALIZED VIEW desk.m AS SELECT tenant, sum(amount) FROM desk.lines GROUP BY 1")
     ada.execute(f"CREATE OR REPLACE VIEW desk.lines AS SELECT tenant, {measure} AS amount FROM public.pay")
+    db.execute("OPTIMIZE pay")
+    assert db.execute("FROM sys.derived WHERE table_name = 'pay'").fetchall() == []  # A policy binds the view's maker.
+    db.execute("CREATE MATERIALIZED VIEW desk.unbound AS SELECT tenant, sum(amount) FROM desk.lines GROUP BY 1")
     for connection in ada, db:
         connection.execute("OPTIMIZE pay")
     errors = "SELECT count(error) FROM sys.derived WHERE table_name = 'pay'"

@@ -24,10 +24,22 @@ class FamiliesTest : public ::testing::Test {
     return Commit({Create("t"), SetRetention("t", 0, 1000h), GrantToAnn("t", 0), Secure("t", 0, is_protected)});
   }
 
+  // Its policy differs from that of any other number, but hides no row.
+  static pb::Operation SecureApart(const std::string& name, TableId id, bool is_protected, TableId number) {
+    pb::Operation operation = Secure(name, id, is_protected);
+    if (!is_protected) return operation;
+    pb::Policy& policy = *operation.mutable_set_row_security()->add_policies();
+    policy.set_name("own");
+    policy.set_command(pb::Policy::INSERT);
+    policy.add_role_ids(0);
+    policy.mutable_new_rows()->set_text(fmt::format("{} > 0", number));
+    return operation;
+  }
+
   // As dbt does it. The new table is `id + 1`.
-  Version Rebuild(TableId id, bool is_protected) {
+  Version Rebuild(TableId id, bool is_protected, bool has_own_policy = true) {
     const Version swapped = Commit({Create("new"), Rename("t", id, "old"), Rename("new", 0, "t"), GrantToAnn("t", 0),
-                                    Secure("t", 0, is_protected)});
+                                    SecureApart("t", 0, is_protected, has_own_policy ? id : 0)});
     Commit({Drop("old", id)});
     return swapped;
   }
@@ -97,7 +109,8 @@ TEST_F(FamiliesTest, TablesThatShareAStagingNameAreForgottenThoughAnEarlierOneSt
   for (TableId id = 4; id < 200; ++id) {
     const std::string name = id % 2 == 0 ? "a" : "b";
     Commit({Create("new"), Secure("new", 0, id % 3 == 0)});
-    Commit({Drop(name, std::exchange(holders[name], id)), Rename("new", id, name), Secure(name, id, id % 3 == 0)});
+    Commit({Drop(name, std::exchange(holders[name], id)), Rename("new", id, name),
+            SecureApart(name, id, id % 3 == 0, id)});
   }
   db.Age(2h);
   EXPECT_EQ(tables().size(), 3 + kMaxExpiredMembers);
@@ -131,6 +144,20 @@ TEST_F(FamiliesTest, APolicyThatIsForgottenClosesTheVersionsBeforeItsDrop) {
   db.RestartFromCheckpoint();
   EXPECT_TRUE(AnnsRefusal(db, "t", first).contains("has expired"));
   EXPECT_TRUE(IsOpen(late));
+}
+
+// Bug 7036.
+TEST_F(FamiliesTest, ExpiredTablesWithEqualPoliciesAreRememberedOnce) {
+  const Version first = CreateLasting(true);
+  for (TableId id = 1; id < 50; ++id) {
+    Rebuild(id, true, /*has_own_policy=*/false);
+    if (id % 20 == 0) db.Age(2h);
+  }
+  db.Age(2h);
+  db.RestartFromCheckpoint();
+  EXPECT_TRUE(IsOpen(first));
+  EXPECT_EQ(tables().size(), 3);
+  EXPECT_EQ(tables().FamilyOf(1, db.replica.version()).stand_ins, std::set<TableId>{49});
 }
 
 // Bug 3963.
