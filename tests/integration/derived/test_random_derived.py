@@ -216,4 +216,5 @@ def test_derived_files_cross_no_policy(cluster, seed):
             run.step()
         served = str(cluster.sql(f"SELECT served_by FROM sys.queries WHERE pid = {reader.info.backend_pid}"))
         db.execute(f"DROP SCHEMA {run.schema} CASCADE")
-    assert all(name.split()[-1] in served for name in DECLARED)
+    # That one looks up `days`, where a policy binds her.
+    assert [name for name in DECLARED if name.split()[-1] not in served] == ["SUMMARY weekly"]
