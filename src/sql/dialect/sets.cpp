@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
+#include "sql/dialect/times/parts.h"
 #include "sql/dialect/typed_text.h"
 #include "sql/dialect/walk.h"
 
@@ -113,7 +114,8 @@ void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
   const auto has = [&](const LogicalType& type) {
     return arguments[0]->return_type == type || arguments[1]->return_type == type;
   };
-  const bool is_local = has(LogicalType::TIMESTAMP) && !has(LogicalType::TIMESTAMP_TZ);
+  const bool is_local = std::ranges::any_of(arguments.first(2), IsLocalTimestamp, &duckdb::Expression::return_type) &&
+                        !has(LogicalType::TIMESTAMP_TZ);
   if (!is_local && !has(LogicalType::DATE) && !has(LogicalType::TIMESTAMP_TZ) &&
       !(has(LogicalType::VARCHAR) && arguments[2]->return_type == LogicalType::INTERVAL)) {
     return;

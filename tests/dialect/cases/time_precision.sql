@@ -91,3 +91,16 @@ SELECT 'a\\b\101é'::bytea, '\\x41'::bytea, '\001'::bytea = '\x01', '{"\\001a"}'
 SELECT count(tableoid) > 0 AS has_any FROM pg_class;
 -- bug 4026
 SHOW max_index_keys;
+
+-- Every kind of timestamp has the fields of a plain one.
+CREATE TABLE coarse_ends (id int, seconds timestamp(0), millis timestamp(3));
+INSERT INTO coarse_ends VALUES (1, '0044-03-15 BC', '0044-03-15 BC'), (2, '2027-01-01', '2027-01-01'), (3, 'infinity', '-infinity');
+SELECT extract(year FROM seconds), extract(decade FROM millis), date_part('isoyear', millis), extract(epoch FROM millis) FROM coarse_ends WHERE id < 3;
+SELECT date_add(millis, interval '1 day'), generate_series(seconds, millis::date + 1, '1 day') FROM coarse_ends WHERE id = 2;
+SELECT generate_series(seconds, '2027-01-02', interval '1 day') FROM coarse_ends WHERE id = 2;
+-- refused 22008
+SELECT count(*) FROM coarse_ends WHERE extract(year FROM seconds) >= 2026;
+-- refused 22008
+SELECT extract(epoch FROM millis) FROM coarse_ends;
+-- refused 22008
+SELECT date_part('century', millis) FROM coarse_ends;

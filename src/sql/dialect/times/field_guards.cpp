@@ -64,14 +64,16 @@ Bound ResolveMaking(duckdb::ClientContext& connection, Arguments& fields) {
 Bound GuardField(duckdb::ClientContext& connection, duckdb::DatePartSpecifier field, const duckdb::Expression& time,
                  Bound value) {
   using enum duckdb::DatePartSpecifier;
+  using Id = duckdb::LogicalTypeId;
+  constexpr std::array kAlwaysFinite{Id::INTERVAL, Id::TIME, Id::TIME_NS, Id::TIME_TZ, Id::SQLNULL, Id::UNKNOWN};
   if (!std::ranges::contains(std::array{YEAR, ISOYEAR, DECADE, CENTURY, MILLENNIUM, EPOCH, JULIAN_DAY}, field) ||
-      !std::ranges::contains(std::array{LogicalType::DATE, LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ},
-                             time.return_type.id()) ||
-      time.IsVolatile()) {
+      std::ranges::contains(kAlwaysFinite, time.return_type.id()) || time.IsVolatile()) {
     return value;
   }
+  const bool has_own_guard = time.return_type == LogicalType::DATE || time.return_type == LogicalType::TIMESTAMP_TZ;
+  Bound guarded = has_own_guard ? time.Copy() : BindCast(connection, time.Copy(), LogicalType::TIMESTAMP);
   return BindCall(connection, field == YEAR || field == ISOYEAR ? kYear : kField, std::move(value),
-                  BindCall(connection, kRequireFields, time.Copy()));
+                  BindCall(connection, kRequireFields, std::move(guarded)));
 }
 
 void AddFieldGuards(Rules& rules) {

@@ -19,12 +19,16 @@ void AddTimes(Rules& rules) {
   AddZones(rules);
 }
 
+bool IsLocalTimestamp(const LogicalType& type) {
+  using enum duckdb::LogicalTypeId;
+  return std::ranges::contains(std::array{TIMESTAMP, TIMESTAMP_SEC, TIMESTAMP_MS, TIMESTAMP_NS}, type.id());
+}
+
 void GiveCommonTimeType(duckdb::ClientContext& connection, std::span<Bound> times) {
   const auto has = [&](const LogicalType& type) {
     return std::ranges::contains(times, type, &duckdb::Expression::return_type);
   };
-  const bool has_local = has(LogicalType::TIMESTAMP) || has(LogicalType::TIMESTAMP_S) ||
-                         has(LogicalType::TIMESTAMP_MS) || has(LogicalType::TIMESTAMP_NS);
+  const bool has_local = std::ranges::any_of(times, IsLocalTimestamp, &duckdb::Expression::return_type);
   const auto type = has_local && !has(LogicalType::TIMESTAMP_TZ) ? LogicalType::TIMESTAMP : LogicalType::TIMESTAMP_TZ;
   for (Bound& time : times) time = BindCast(connection, std::move(time), type);
 }

@@ -18,6 +18,9 @@ void AddTimeReading(Rules& rules);
 void AddTimeWriting(Rules& rules);
 void AddZones(Rules& rules);
 
+// Whether it is a timestamp without a zone, of any precision.
+bool IsLocalTimestamp(const duckdb::LogicalType& type);
+
 // Gives times that meet in one call PostgreSQL's common type. That has a zone, unless a timestamp without one is
 // among them and none with one.
 void GiveCommonTimeType(duckdb::ClientContext& connection, std::span<Bound> times);

@@ -218,12 +218,11 @@ Bound ResolveToChar(ClientContext& connection, Arguments& arguments) {
   if (shows_zone) cast(TIMESTAMP_TZ);
   Bound offset = shows_zone ? BindCall(connection, "timezone", time->Copy()) : BindConstant(0);
   // Kernels see from these steps that they need to write each day or minute only once.
-  if (last <= kDay) {
-    cast(DATE);
-  } else if (last <= kMinute) {
-    time = BindCall(connection, "date_trunc", BindConstant(last == kMinute ? "minute" : "hour"), std::move(time));
-  }
+  if (last <= kDay) cast(DATE);
+  // The time becomes local first, since the start of an instant's hour may lie before a change of the clocks.
   cast(TIMESTAMP);
+  if (last > kDay && last <= kMinute)
+    time = BindCall(connection, "date_trunc", BindConstant(last == kMinute ? "minute" : "hour"), std::move(time));
   const char* zone = IsInUtc(connection) ? "UTC" : kUnnamedZone;
   return BindCall(connection, kWriteTime, std::move(time), std::move(arguments[1]), std::move(offset),
                   BindConstant(shows_zone ? zone : ""));

@@ -115,7 +115,7 @@ Bound ResolveShift(const char* sign, ClientContext& connection, Arguments& argum
   }
   if (arguments[1]->return_type == LogicalType::INTERVAL || IsText(arguments[1]->return_type)) {
     arguments[1] = BindCast(connection, std::move(arguments[1]), LogicalType::INTERVAL);
-    if (IsDateOrText(arguments[0]) || arguments[0]->return_type == LogicalType::TIMESTAMP) {
+    if (IsDateOrText(arguments[0]) || IsLocalTimestamp(arguments[0]->return_type)) {
       arguments[0] = BindCast(connection, std::move(arguments[0]), LogicalType::TIMESTAMP_TZ);
     }
   }
