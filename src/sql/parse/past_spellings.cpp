@@ -1,6 +1,7 @@
 #include "sql/parse/past_spellings.h"
 
 #include <duckdb/parser/keyword_helper.hpp>
+#include <duckdb/parser/parser.hpp>
 
 #include <fmt/format.h>
 
@@ -17,13 +18,30 @@ void SkipRestOfType(TokenReader& reader) {
   if (!reader.Accept({"with", "time", "zone"})) reader.Accept({"without", "time", "zone"});
 }
 
+bool IsExpression(std::string_view text) try {
+  duckdb::Parser().ParseQuery(fmt::format("SELECT ({}\n)", text));
+  return true;
+} catch (const duckdb::ParserException&) {
+  return false;
+}
+
+// Only the grammar knows whether the next words, such as an interval's unit, belong to the operand or are an alias.
+void SkipWordsOfOperand(const TokenReader& start, TokenReader& reader) {
+  constexpr int kMostWords = 3;  // So many are in DAY TO SECOND.
+  TokenReader ahead = reader;
+  for (int i = 0; i < kMostWords && ahead.At(Kind::kWord); ++i) {
+    ahead.Skip();
+    if (IsExpression(TextBetween(start, ahead))) reader = ahead;
+  }
+}
+
 // This is a constant, a parameter, a call or a group, with its casts.
 void SkipOperand(TokenReader& reader) {
+  const TokenReader start = reader;
   reader.Accept({"-"});
   if (reader.Accept({"interval"})) {
     reader.Skip();
-    reader.AcceptAnyOf({"year", "years", "month", "months", "week", "weeks", "day", "days", "hour", "hours", "minute",
-                        "minutes", "second", "seconds"});
+    SkipWordsOfOperand(start, reader);
   } else if (reader.At(Kind::kWord)) {
     reader.Skip();
     SkipRestOfType(reader);
@@ -38,6 +56,7 @@ void SkipOperand(TokenReader& reader) {
     reader.Skip();
     SkipRestOfType(reader);
   }
+  SkipWordsOfOperand(start, reader);
 }
 
 std::string_view ReadValue(TokenReader& reader) {

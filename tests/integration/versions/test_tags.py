@@ -73,6 +73,9 @@ def test_every_spelling_reads_the_version(db, name, dialect):
         f'sales AS s for version as of {number} JOIN (SELECT 1 AS id UNION SELECT 2) "t" USING (id)',
         f"sales FOR TIMESTAMP AS OF '{time}' -- a comment\n s",
         f"sales FOR TIMESTAMP AS OF TIMESTAMP WITH TIME ZONE '{time}' + INTERVAL '0' DAY s",
+        f"sales FOR TIMESTAMP AS OF '{time}'::timestamptz + INTERVAL 1 WEEKS - INTERVAL '604800000000' MICROSECOND",
+        f"sales FOR TIMESTAMP AS OF '{time}'::timestamptz + INTERVAL '1' DAY - INTERVAL '86400000' MILLISECOND",
+        f"sales FOR TIMESTAMP AS OF '{time}'::timestamptz - INTERVAL '0' DECADE s WHERE s.id = s.id",
         f"(SELECT * FROM sales FOR TIMESTAMP AS OF '{time}'::timestamptz) AS s",
     ]:
         for _ in range(2):  # The second finds what the first has kept.
