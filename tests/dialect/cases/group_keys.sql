@@ -50,7 +50,10 @@ SELECT d > '2024-01-01' g, d > '2024-01-02' h FROM (SELECT date '2024-01-01' + a
 
 -- A cast or call that only the binder adds is no key.
 SELECT to_char(ts, 'YYYY-MM-DD') FROM (SELECT timestamp '2024-01-01 10:00' ts) v GROUP BY GROUPING SETS ((ts), (ts::date));
-SELECT concat(a, '!'), a + count(*) g, mod(a, 2) FROM t GROUP BY a, ROLLUP (a::text, a::bigint, a % 2);
+SELECT a + count(*) g FROM t GROUP BY a, ROLLUP (a::text, a::bigint, a % 2);
+SELECT concat(a, '!'), mod(a, 3) FROM t GROUP BY a, ROLLUP (a::text, a % 2);
+-- refused 0A000
+SELECT mod(a, 2) FROM t GROUP BY a, ROLLUP (a % 2);
 
 CREATE TABLE padded AS SELECT 'x'::char(3) c, '[1]'::jsonb j;
 

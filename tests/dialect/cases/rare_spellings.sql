@@ -58,3 +58,39 @@ SELECT timestamptz '2024-01-01 22:00+00' AT TIME ZONE current_setting('TimeZone'
 SELECT current_setting('TimeZone'), timestamptz '2024-01-01 22:00+00';
 -- refused 0A000
 SET extra_float_digits = 0;
+
+-- A value that computes what a key does may be that key to PostgreSQL.
+CREATE TABLE visits (city varchar(9), qty int, day date);
+INSERT INTO visits VALUES ('Oslo', 1, '2026-01-05'), ('Rome', 2, '2026-02-07'), ('Bern', 4, '2025-03-09');
+-- refused 0A000
+SELECT trim(city), count(*) FROM visits GROUP BY city, ROLLUP (btrim(city));
+-- refused 0A000
+SELECT qty BETWEEN 1 AND 2, count(*) FROM visits GROUP BY qty, ROLLUP (qty >= 1 AND qty <= 2);
+-- refused 0A000
+SELECT upper(city), count(*) FROM visits GROUP BY city, ROLLUP (city::text);
+-- refused 0A000
+SELECT qty IN (1), count(*) FROM visits GROUP BY qty, ROLLUP (qty = 1);
+-- refused 0A000
+SELECT qty * 1.5, count(*) FROM visits GROUP BY qty, ROLLUP (qty::numeric);
+-- refused 0A000
+SELECT CASE qty WHEN 1 THEN 'a' ELSE 'b' END FROM visits GROUP BY qty, ROLLUP (CASE WHEN qty = 1 THEN 'a' ELSE 'b' END);
+-- refused 0A000
+SELECT count(*) FROM visits GROUP BY city, ROLLUP (btrim(city)) HAVING trim(city) IS NULL;
+-- refused 0A000
+SELECT qty FROM visits GROUP BY qty, ROLLUP (qty = 1) ORDER BY qty IN (1), qty;
+SELECT NOT (qty = 1), count(*) FROM visits GROUP BY qty, ROLLUP (qty <> 1);
+-- refused 0A000
+SELECT qty NOT IN (1), count(*) FROM visits GROUP BY qty, ROLLUP (qty <> 1);
+-- refused 0A000
+SELECT (qty = 1) IS TRUE, count(*) FROM visits GROUP BY qty, ROLLUP ((qty = 1) IS NOT DISTINCT FROM true);
+-- One that differs on some row is not.
+SELECT lower(city), coalesce(upper(city), 'Total'), length(city), min(trim(city)) FROM visits GROUP BY city, ROLLUP (upper(city));
+SELECT qty = 2, qty > 1, qty + 1 FROM visits GROUP BY qty, ROLLUP (qty = 1);
+SELECT to_char(day, 'Mon'), extract(day FROM day), day + 1 FROM visits GROUP BY ROLLUP (extract(year FROM day), to_char(day, 'MM'), day);
+SELECT qty, qty::numeric, sum(qty), grouping(qty) FROM visits GROUP BY qty, ROLLUP (qty::numeric);
+
+-- The manual lists these as missing.
+-- refused 0A000
+PREPARE one AS SELECT 1;
+-- refused 0A000
+DROP TABLE IF EXISTS gone, lost;
