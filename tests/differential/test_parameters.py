@@ -148,7 +148,7 @@ def rows(db, result):
 def prepare(db, query):
     checked(db.pgconn.prepare(b"", query))
     description = checked(db.pgconn.describe_prepared(b""))
-    names = [parameter_type(db, description.param_type(i), query.decode()) for i in range(description.nparams)]
+    names = [parameter_type(db, description.param_type(i)) for i in range(description.nparams)]
     # The look-up of a domain has taken the place of the unnamed statement.
     checked(db.pgconn.prepare(b"", query))
     checked(db.pgconn.describe_prepared(b""))

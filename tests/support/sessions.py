@@ -41,8 +41,8 @@ def answer(connection, query):
     return connection.execute(query).fetchall()
 
 
-def parameter_type(connection, oid, text):
-    """Like a driver, it takes a domain for its base type. Only a `text` that may divide can have such a parameter."""
-    if "/" in text and connection.adapters.types.get(oid) is None:
+def parameter_type(connection, oid):
+    """Like a driver, it takes a domain for its base type."""
+    if connection.adapters.types.get(oid) is None:
         [(oid,)] = connection.execute(f"SELECT typbasetype FROM pg_type WHERE oid = {oid} AND typtype = 'd'")
     return connection.adapters.types[oid].name

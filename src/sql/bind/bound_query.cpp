@@ -24,6 +24,7 @@
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/row_places.h"
+#include "sql/dialect/numbers/unheld_numerics.h"
 #include "sql/dialect/results.h"
 #include "sql/dialect/syntax.h"
 #include "sql/dialect/typed_text.h"
@@ -139,6 +140,15 @@ void GivePlaces(SyntaxVisitor::Expression& expression, const ParameterValues& pa
   expression->SetAlias(alias);
 }
 
+void MarkUnheld(SyntaxVisitor::Expression& expression, const ParameterValues& parameters) {
+  const auto* parameter = dynamic_cast<const duckdb::ParameterExpression*>(expression.get());
+  const std::string alias = std::exchange(expression->alias, {});
+  if (parameter && parameters.contains(dialect::NameOfUnheld(parameter->identifier)))
+    expression = dialect::MakeCall(dialect::kUnheldFloat, std::move(expression));
+  dialect::PlaceUnheldOperands(expression);
+  expression->SetAlias(alias);
+}
+
 }  // namespace
 
 BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
@@ -150,9 +160,11 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
       SpellOutList(expression, parameters);
       TypeUnspelledTexts(*expression, parameters);
     };
-    SyntaxVisitor{.before_children = prepare_list,
-                  .after_children = [&](auto& expression) { GivePlaces(expression, parameters); }}
-        .Visit(*copy);
+    const auto mark_numbers = [&](auto& expression) {
+      GivePlaces(expression, parameters);
+      MarkUnheld(expression, parameters);
+    };
+    SyntaxVisitor{.before_children = prepare_list, .after_children = mark_numbers}.Visit(*copy);
   }
   duckdb::Planner planner(connection);
   planner.parameter_data = std::move(parameters);
@@ -194,6 +206,7 @@ void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement) {
   if (stability.shows_bounds && !RuledTables(query.binder->context).empty())
     throw Error(sqlstate::kNotAllowed, "permission denied: stats and bitstring_agg would show what row policies hide");
   RequireViewsColumns(query);
+  dialect::ResolveUnheldNumerics(*query.binder, query.plan);
   dialect::TreatRowsAsRecords(query.binder->context, *query.plan);
   // Even an idle cast declares the scale of a new table's column.
   if (!StatementState::Find(query.binder->context)->makes_table) dialect::DropIdleCasts(*query.plan);

@@ -345,7 +345,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
       std::ranges::transform(signature.types, signature.types.begin(), pgtypes::WithOidArrays);
       for (auto& parameter : signature.parameters) parameter.type = parameter.type.transform(pgtypes::WithOidArrays);
     }
-    pgtypes::Description description{.parameters = DescribeParameters(parsed, signature, parameter_types)};
+    pgtypes::Description description{.parameters = DescribeParameters(signature, parameter_types)};
     if (!parsed.is_select()) return description;
     NameColumns(parsed, signature.names);
     if (IsSentInPostgres(parsed)) dialect::FitResult(parsed.text, signature.names, signature.types);

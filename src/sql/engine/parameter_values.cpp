@@ -1,5 +1,6 @@
 #include "sql/engine/parameter_values.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "base/cause.h"
@@ -15,6 +16,7 @@
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/place_finder.h"
+#include "sql/dialect/numbers/unheld_numerics.h"
 #include "sql/parameters/kind_of_text.h"
 #include "sql/parse/trees.h"
 
@@ -65,6 +67,11 @@ class Reader {
       const std::string number = std::to_string(i + 1);
       if (!query_.version_parameters.contains(i)) values.emplace(number, ValueOf(i, signature));
       const Value value = values.at(number).GetValue();
+      const bool is_numeric = declared_[i] == pgtypes::oid::kNumeric ||
+                              (signature && signature->parameters[i].oid() == pgtypes::oid::kNumeric);
+      if (is_numeric && value.type() == LogicalType::DOUBLE && !value.IsNull() &&
+          !std::isfinite(value.GetValue<double>()))
+        values.emplace(dialect::NameOfUnheld(number), Value::BOOLEAN(true));
       if (auto places = UnevenPlaces(parameters_[i], value))
         values.emplace(dialect::NameOfPlaces(number), *std::move(places));
       if (pgtypes::ElementOid(declared_[i]) == pgtypes::kTextOid && dialect::EndsWithSpace(value)) {
@@ -156,7 +163,7 @@ class Reader {
 
   Value ValueOf(size_t index, const std::optional<Signature>& signature) try {
     const pgtypes::Parameter& parameter = parameters_[index];
-    auto [type, takes_fraction, uses, is_stored_in_two_types, kind_of_elements, has_doubtful_kind] =
+    auto [type, takes_fraction, uses, compared_uses, is_stored_in_two_types, kind_of_elements, has_doubtful_kind] =
         signature ? signature->parameters[index] : Signature::Parameter();
     if (takes_fraction) return AsWritten(parameter, type.value());
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
@@ -243,16 +250,16 @@ ReadValues ReadParameters(SignatureCache& signatures, Workspace& workspace, cons
   return query.parameter_count == 0 ? ReadValues() : Reader(signatures, workspace, query, parameters).Read();
 }
 
-std::vector<pgtypes::TypeOid> DescribeParameters(const ParsedQuery& query, const Signature& signature,
+std::vector<pgtypes::TypeOid> DescribeParameters(const Signature& signature,
                                                  std::span<const pgtypes::TypeOid> declared) {
-  // Only a division tells a whole number from a numeric. Elsewhere, drivers are spared a type that they must look up.
-  const bool may_divide = query.dialect == Dialect::kPostgres && query.text.contains('/');
   std::vector<pgtypes::TypeOid> types;
   for (const Signature::Parameter& parameter : signature.parameters) {
     if (types.size() < declared.size() && pgtypes::TypeOfOid(declared[types.size()])) {
       types.push_back(declared[types.size()]);
     } else {
-      types.push_back(may_divide && parameter.takes_fraction ? pgtypes::kOpenNumber : parameter.oid());
+      // A comparison cannot tell a whole number from a numeric, so there drivers are spared a type to look up.
+      const bool is_open = parameter.takes_fraction && parameter.compared_uses < parameter.written_uses;
+      types.push_back(is_open ? pgtypes::kOpenNumber : parameter.oid());
     }
   }
   return types;

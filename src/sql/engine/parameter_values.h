@@ -21,7 +21,7 @@ ReadValues ReadParameters(SignatureCache& signatures, Workspace& workspace, cons
                           std::span<const pgtypes::Parameter> parameters);
 
 // The types that a client is told. `declared` may be shorter than the query's parameters.
-std::vector<pgtypes::TypeOid> DescribeParameters(const ParsedQuery& query, const Signature& signature,
+std::vector<pgtypes::TypeOid> DescribeParameters(const Signature& signature,
                                                  std::span<const pgtypes::TypeOid> declared);
 
 }  // namespace varve::sql

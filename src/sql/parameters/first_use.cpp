@@ -360,6 +360,10 @@ void FirstUseTyping::BeforeCall(duckdb::Binder& binder, duckdb::ScalarFunctionCa
                                 duckdb::vector<Bound>& arguments) {
   const Call call(binder, function, arguments);
   for (const auto& [place, text] : call.TextsThatFit()) arguments[place] = make_uniq<Typed>(text);
+  const auto is_open = [&](const Bound& argument) {
+    const auto* use = dynamic_cast<const Typed*>(argument.get());
+    return AsUntyped(argument) || (use && use->index && slots_[*use->index].takes_fraction);
+  };
   for (size_t i = 0; i < arguments.size(); ++i) {
     if (!AsUntyped(arguments[i])) continue;
     const std::vector<Value> samples = call.Samples(i);
@@ -373,6 +377,14 @@ void FirstUseTyping::BeforeCall(duckdb::Binder& binder, duckdb::ScalarFunctionCa
       call.ResultWith(i, make_uniq<Probe>());
       const LogicalType read = probe_read_as_.value_or(LogicalType::VARCHAR);
       if (!dialect::IsText(read) && call.ResultWith(i, SampleOf(read))) sample = SampleOf(read);
+    }
+    // In -$1 or $1 / $2, nothing asks for a numeric, and a whole value must stay whole.
+    const bool is_open_number = sample.type().id() == LogicalTypeId::DECIMAL &&
+                                slots_[AsUntyped(arguments[i])->index].is_in_arithmetic &&
+                                !absl::ascii_isalnum(function.name.back()) && std::ranges::all_of(arguments, is_open);
+    if (is_open_number) {
+      Settle(arguments[i], Value::INTEGER(1), /*takes_fraction=*/true);
+      continue;
     }
     Settle(arguments[i], call.Uncut(i, sample), sample.type().IsIntegral() && call.ResultWith(i, SampleNumber()));
   }

@@ -246,7 +246,9 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
     PairWithDistance(expression);
     TypeOperandsOfRewrites(expression, slots);
     duckdb::ParsedExpressionIterator::EnumerateChildren(std::as_const(*expression), [&](const ParsedExpression& part) {
-      if (SlotOf(part, slots)) operands.insert(&part);
+      Slot* slot = SlotOf(part, slots);
+      if (slot) operands.insert(&part);
+      if (slot && expression->GetExpressionClass() == ExpressionClass::COMPARISON) ++slot->compared_uses;
     });
     CountBothComparisons(*expression, slots);
     NoteChoices(expression, slots);

@@ -22,6 +22,7 @@ struct Signature {
     // Its type is an integer, but a fraction would do too. It is described as numeric, or clients would cut one.
     bool takes_fraction = false;
     size_t written_uses = 0;
+    size_t compared_uses = 0;  // Of those, the ones that are a whole side of a comparison.
     // As in SET day = $1, seen = $1, which PostgreSQL refuses. Each use reads the text, so that none gets less.
     bool is_stored_in_two_types = false;
     // Of an untyped array of texts, in a statement that may have a char. It is described so, since some drivers go on

@@ -11,7 +11,6 @@ SELECT var_pop(x) > 0 FROM t;
 SELECT avg(CASE WHEN n = 1 THEN 0.00000000000000000001 ELSE 0 END) > 0 FROM t;
 -- refused 22003
 WITH w AS (SELECT power(x, 2) AS square FROM t) SELECT count(*) FROM w WHERE 0 < square;
--- refused 22003
 SELECT power(x, 7.5) > 0 FROM t;
 SELECT round(sum(n * exp(-30.0 * n)), 14) FROM t;
 SELECT n, (x * 0.5)::text, (x * 0.5) / 3 > 0 FROM t WHERE x * 0.5 <> 0;

@@ -25,7 +25,7 @@ def described(db, columns):
     description = db.pgconn.describe_prepared(b"")
     if description.error_message:
         return description.error_field(DiagnosticField.SQLSTATE).decode()
-    names = [parameter_type(db, description.param_type(i), columns) for i in range(description.nparams)]
+    names = [parameter_type(db, description.param_type(i)) for i in range(description.nparams)]
     # The look-up of a domain has taken the place of the unnamed statement.
     db.pgconn.prepare(b"", f"SELECT {columns} FROM t".encode())
     db.pgconn.describe_prepared(b"")

@@ -168,7 +168,7 @@ def test_described_types(db, query, parameter, result):
     db.execute("CREATE TABLE IF NOT EXISTS described (id BIGINT, name TEXT, sold_at TIMESTAMP, amount DECIMAL(9, 2))")
     db.pgconn.prepare(b"", query.encode())
     description = db.pgconn.describe_prepared(b"")
-    assert parameter_type(db, description.param_type(0), query) == parameter
+    assert parameter_type(db, description.param_type(0)) == parameter
     assert db.adapters.types[description.ftype(0)].name == result
 
 

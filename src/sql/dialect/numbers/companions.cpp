@@ -1,5 +1,6 @@
 #include "sql/dialect/numbers/companions.h"
 
+#include <duckdb/optimizer/column_binding_replacer.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
@@ -9,10 +10,13 @@
 namespace varve::sql::dialect {
 namespace {
 
+using duckdb::BoundWindowExpression;
 using duckdb::ColumnBinding;
+using duckdb::Expression;
 using duckdb::idx_t;
 using duckdb::LogicalOperator;
 using duckdb::LogicalType;
+using Operator = Companions::Operator;
 using enum duckdb::LogicalOperatorType;
 
 Bound Column(idx_t table, idx_t index, const LogicalType& type = LogicalType::INTEGER) {
@@ -49,6 +53,13 @@ Companions::Companions(duckdb::Binder& binder, Operator& plan, Describe describe
   Index(*plan, nullptr);
 }
 
+Companions::Companions(duckdb::Binder& binder, Operator& plan, Describe describe, LogicalType type)
+    : Companions(binder, plan, std::move(describe), nullptr) {
+  type_ = std::move(type);
+}
+
+LogicalType Companions::TypeBeside(const LogicalType& column) const { return type_ ? *type_ : TypeOfPlaces(column); }
+
 void Companions::Index(LogicalOperator& op, duckdb::LogicalComparisonJoin* of_subquery) {
   for (const auto& child : op.children) {
     const bool is_subquery = op.type == LOGICAL_DELIM_JOIN && child == op.children.back();
@@ -71,6 +82,8 @@ Bound Companions::Of(ColumnBinding column) {
 
 Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
   const auto [table, index] = column;
+  if (type_ && (source.type == LOGICAL_GET || source.type == LOGICAL_UNNEST || source.type == LOGICAL_DELIM_GET))
+    return nullptr;
   switch (source.type) {
     case LOGICAL_AGGREGATE_AND_GROUP_BY:
       if (auto& grouping = source.Cast<duckdb::LogicalAggregate>(); table == grouping.group_index) {
@@ -91,7 +104,7 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
       Arguments described;
       for (Arguments& row : values.expressions) described.push_back(describe_(*row[index]));
       for (auto [row, companion] : std::views::zip(values.expressions, described)) row.push_back(std::move(companion));
-      values.expr_types.push_back(TypeOfPlaces(values.expr_types[index]));
+      values.expr_types.push_back(TypeBeside(values.expr_types[index]));
       return Column(table, values.expr_types.size() - 1, values.expr_types.back());
     }
     case LOGICAL_UNION:
@@ -113,7 +126,7 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
       for (const auto& [_, op] : sources_) {
         auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(op);
         if (reader == nullptr || reader->cte_index != table) continue;
-        reader->chunk_types.push_back(TypeOfPlaces(reader->chunk_types[index]));
+        reader->chunk_types.push_back(TypeBeside(reader->chunk_types[index]));
         reader->bound_columns.emplace_back("companion");
       }
       // Without a recursion, the binder has counted the columns of the main query.
@@ -141,7 +154,7 @@ Bound Companions::AddToInputs(LogicalOperator& op, size_t inputs, ColumnBinding 
       projection->AddChild(std::move(input));
       input = std::move(projection);
     }
-    const LogicalType type = TypeOfPlaces(input->expressions[column.column_index]->return_type);
+    const LogicalType type = TypeBeside(input->expressions[column.column_index]->return_type);
     input->expressions.push_back(BindConstant(duckdb::Value(type)));
   }
   const idx_t place = width++;
@@ -201,6 +214,51 @@ void Companions::KeepDuplicatesOut(Operator& op) {
     columns.resize(compared);
     return columns;
   });
+}
+
+Bound OverSameRows(duckdb::ClientContext& connection, const Expression& call, std::string_view name,
+                   Arguments arguments) {
+  Bound result = BindAggregate(connection, std::string(name), std::move(arguments));
+  auto& aggregate = result->Cast<duckdb::BoundAggregateExpression>();
+  Bound copy = call.Copy();
+  if (auto* window = dynamic_cast<BoundWindowExpression*>(copy.get())) {
+    window->return_type = aggregate.return_type;
+    *window->aggregate = aggregate.function;
+    window->bind_info = std::move(aggregate.bind_info);
+    window->children = std::move(aggregate.children);
+    return copy;
+  }
+  auto& model = copy->Cast<duckdb::BoundAggregateExpression>();
+  aggregate.aggr_type = model.aggr_type;
+  aggregate.filter = std::move(model.filter);
+  aggregate.order_bys = std::move(model.order_bys);
+  return result;
+}
+
+void ForEachOperator(Operator& op, const std::function<void(Operator&)>& visit) {
+  for (Operator& child : op->children) ForEachOperator(child, visit);
+  visit(op);
+}
+
+duckdb::LogicalOperator& ProjectAbove(duckdb::Binder& binder, Operator& slot, Operator& plan) {
+  auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(*slot));
+  duckdb::ColumnBindingReplacer replacer;
+  for (const auto [old, fresh] : std::views::zip(projection->expressions, projection->GetColumnBindings()))
+    replacer.replacement_bindings.emplace_back(old->Cast<duckdb::BoundColumnRefExpression>().binding, fresh);
+  replacer.stop_operator = projection.get();
+  projection->AddChild(std::move(slot));
+  slot = std::move(projection);
+  replacer.VisitOperator(*plan);
+  return *slot;
+}
+
+bool HasExpression(LogicalOperator& plan, const std::function<bool(const Expression&)>& test) {
+  bool found = false;
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(plan, [&](Bound* root) {
+    duckdb::ExpressionIterator::EnumerateExpression(*root, [&](Expression& part) { found = found || test(part); });
+  });
+  return found ||
+         std::ranges::any_of(plan.children, [&](const Operator& child) { return HasExpression(*child, test); });
 }
 
 Bound AppendCalls(idx_t table, Arguments& calls, Bound expression) {

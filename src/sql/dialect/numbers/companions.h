@@ -6,6 +6,7 @@
 #include <duckdb/planner/operator/logical_cte.hpp>
 
 #include <map>
+#include <optional>
 
 #include "sql/dialect/added_columns/keyed_sets.h"
 #include "sql/dialect/added_columns/passed_columns.h"
@@ -25,6 +26,9 @@ class Companions {
 
   // If `describe` throws, the plan stays valid, but this object must not be asked again.
   Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read);
+  // For companions that are no places, and have that type. A table's column, an element of an array and an outer
+  // query's column then have none.
+  Companions(duckdb::Binder& binder, Operator& plan, Describe describe, duckdb::LogicalType type);
 
   // Null if the column comes from a table that lacks them, from EXCEPT ALL or INTERSECT ALL, or from a WITH
   // query that is correlated or is a recursion without ALL.
@@ -36,6 +40,7 @@ class Companions {
   }
 
  private:
+  duckdb::LogicalType TypeBeside(const duckdb::LogicalType& column) const;
   void Index(duckdb::LogicalOperator& op, duckdb::LogicalComparisonJoin* of_subquery);
   Bound Add(duckdb::LogicalOperator& source, duckdb::ColumnBinding column);
   Bound AddToInputs(duckdb::LogicalOperator& op, size_t inputs, duckdb::ColumnBinding column, duckdb::idx_t& width);
@@ -47,12 +52,27 @@ class Companions {
   Operator& plan_;
   Describe describe_;
   Read read_;
+  std::optional<duckdb::LogicalType> type_;
   PassedColumns passed_;
   std::map<duckdb::idx_t, duckdb::LogicalOperator*> sources_;              // By table index.
   std::map<duckdb::idx_t, duckdb::LogicalComparisonJoin*> outer_queries_;  // For each scan of an outer query's columns.
   std::map<const duckdb::LogicalOperator*, size_t> first_widths_;
   duckdb::column_binding_map_t<Bound> added_;
 };
+
+// Gives another aggregate, with the filter, order and window of `call`.
+Bound OverSameRows(duckdb::ClientContext& connection, const duckdb::Expression& call, std::string_view name,
+                   Arguments arguments);
+
+// Inputs come first.
+void ForEachOperator(Companions::Operator& op, const std::function<void(Companions::Operator&)>& visit);
+
+// Puts a projection of all its columns above `slot`, and has the rest of the plan read those. Columns are paired here,
+// before anything is changed: an aggregate that gains a call moves its GROUPING columns.
+duckdb::LogicalOperator& ProjectAbove(duckdb::Binder& binder, Companions::Operator& slot, Companions::Operator& plan);
+
+// Whether any expression of the plan, or any part of one, passes the test.
+bool HasExpression(duckdb::LogicalOperator& plan, const std::function<bool(const duckdb::Expression&)>& test);
 
 // Moves the aggregates or window functions in `expression` to an operator's `calls`, and gives what is left to compute.
 Bound AppendCalls(duckdb::idx_t table, Arguments& calls, Bound expression);

@@ -14,6 +14,8 @@
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
+#include "sql/dialect/numbers/place_finder.h"
+#include "sql/dialect/numbers/unheld_numerics.h"
 #include "sql/dialect/text_lengths.h"
 #include "sql/dialect/typed_text.h"
 
@@ -35,7 +37,6 @@ void ReadExponentExactly(Syntax& expression) {
   if (duckdb::Value exact = number.TryExact(); exact.type().id() == LogicalTypeId::DECIMAL) value = std::move(exact);
 }
 
-constexpr const char* kExactParameter = "pg_exact_parameter";
 constexpr const char* kReadNumerics = "pg_read_numerics";
 
 // '{1.0,2}' becomes ['1.0'::numeric, '2'::numeric], so that each number keeps its digits and places.
@@ -132,7 +133,7 @@ void BeforeCastToDecimal(ClientContext& connection, Bound& operand, const Logica
 Bound ResolveAsCompared(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 2) return nullptr;
   Bound& value = arguments[0];
-  const Kind other = KindOf(arguments[1]);
+  const Kind other = Calls(*arguments[1], {kUnheldFloat}) ? Kind::kNumeric : KindOf(arguments[1]);
   if (KindOf(value) == Kind::kUntyped && other != Kind::kUntyped && !IsText(arguments[1]->return_type))
     value = BindBeside(connection, std::move(value), arguments[1]->return_type);
   if (IsExact(KindOf(value)) && IsFloat(other)) {

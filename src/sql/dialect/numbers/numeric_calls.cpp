@@ -15,6 +15,7 @@
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/powers.h"
+#include "sql/dialect/numbers/unheld_numerics.h"
 #include "sql/dialect/numbers/zero_tests.h"
 
 namespace varve::sql::dialect {
@@ -151,8 +152,11 @@ Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number) {
   Bound exact = std::isfinite(constant)
                     ? TryBindDecimal(Trimmed(DecimalOfFloat(constant, TrustedDigitsOf(value->type()))))
                     : nullptr;
-  // As with 'NaN'::numeric, a constant that no decimal holds stays a float.
-  return exact ? std::move(exact) : std::move(number);
+  if (exact) return exact;
+  // As a DOUBLE, a REAL has digits that were never meant.
+  if (KindOf(number) == Kind::kReal)
+    number = BindCast(connection, BindConstant(value->ToString()), LogicalType::DOUBLE);
+  return BindCall(connection, kUnheldFloat, std::move(number));
 }
 
 Bound BindPower(duckdb::ClientContext& connection, std::string_view name, Arguments& arguments) {

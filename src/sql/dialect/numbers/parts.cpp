@@ -1,6 +1,8 @@
 #include "sql/dialect/numbers/parts.h"
 
+#include "sql/dialect/numbers/faint_numbers.h"
 #include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/numbers/unheld_numerics.h"
 #include "sql/dialect/subjects.h"
 
 namespace varve::sql::dialect {
@@ -15,6 +17,8 @@ void AddNumbers(Rules& rules) {
   AddMathFunctions(rules);
   AddNumberAggregates(rules);
   AddNumberCasts(rules);
+  AddUnheldNumerics(rules);
+  AddFaintNumbers(rules);
   AddNumberTemplates(rules);
   AddNumericCalls(rules);
   AddPlacedNumbers(rules);

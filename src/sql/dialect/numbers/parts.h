@@ -7,6 +7,8 @@ namespace varve::sql::dialect {
 
 // A cast to numeric without a precision, as a function.
 constexpr const char* kAsNumeric = "as_numeric";
+// It goes around such a cast of a parameter.
+constexpr const char* kExactParameter = "pg_exact_parameter";
 
 void AddArithmetic(Rules& rules);
 void AddBitLengths(Rules& rules);

@@ -1,6 +1,5 @@
 #include "sql/dialect/numbers/row_places.h"
 
-#include <duckdb/optimizer/column_binding_replacer.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/logical_window.hpp>
 
@@ -11,6 +10,7 @@
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/companions.h"
+#include "sql/dialect/numbers/faint_numbers.h"
 #include "sql/dialect/numbers/inner_places.h"
 #include "sql/dialect/numbers/inner_routes.h"
 #include "sql/dialect/numbers/lost_places.h"
@@ -54,26 +54,6 @@ bool IsOfRows(const Expression& call) {
 const Expression& InputOf(const Expression& call) {
   return *(call.IsWindow() ? call.Cast<BoundWindowExpression>().children
                            : call.Cast<duckdb::BoundAggregateExpression>().children)[0];
-}
-
-// Another aggregate, with the filter, order and window of `call`.
-Bound OverSameRows(duckdb::ClientContext& connection, const Expression& call, std::string_view name,
-                   Arguments arguments) {
-  Bound result = BindAggregate(connection, std::string(name), std::move(arguments));
-  auto& aggregate = result->Cast<duckdb::BoundAggregateExpression>();
-  Bound copy = call.Copy();
-  if (auto* window = dynamic_cast<BoundWindowExpression*>(copy.get())) {
-    window->return_type = aggregate.return_type;
-    *window->aggregate = aggregate.function;
-    window->bind_info = std::move(aggregate.bind_info);
-    window->children = std::move(aggregate.children);
-    return copy;
-  }
-  auto& model = copy->Cast<duckdb::BoundAggregateExpression>();
-  aggregate.aggr_type = model.aggr_type;
-  aggregate.filter = std::move(model.filter);
-  aggregate.order_bys = std::move(model.order_bys);
-  return result;
 }
 
 Bound AsSumByCount(duckdb::ClientContext& connection, const Expression& average) {
@@ -373,12 +353,6 @@ class Follower {
   InnerRoutes inner_routes_;
 };
 
-// Inputs come first.
-void ForEachOperator(Operator& op, const std::function<void(Operator&)>& visit) {
-  for (Operator& child : op->children) ForEachOperator(child, visit);
-  visit(op);
-}
-
 std::vector<Expression*> ExpressionsOf(Operator& plan) {
   std::vector<Expression*> all;
   ForEachOperator(plan, [&](Operator& op) {
@@ -391,20 +365,6 @@ bool MayDependOnPlaces(const Expression& expression) {
   return RoundsByPlaces(NameOf(expression)) ||
          Calls(expression, {kOutput, kTextsOfNumbers, kNumericAverage, kPlacesOf}) || IsVariance(expression) ||
          AnyOperand(expression, MayDependOnPlaces);
-}
-
-// Puts a projection of all its columns above `slot`, and has the rest of the plan read those. Columns are paired here,
-// before anything is changed: an aggregate that gains a call moves its GROUPING columns.
-duckdb::LogicalOperator& ProjectAbove(duckdb::Binder& binder, Operator& slot, Operator& plan) {
-  auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(*slot));
-  duckdb::ColumnBindingReplacer replacer;
-  for (const auto [old, fresh] : std::views::zip(projection->expressions, projection->GetColumnBindings()))
-    replacer.replacement_bindings.emplace_back(old->Cast<duckdb::BoundColumnRefExpression>().binding, fresh);
-  replacer.stop_operator = projection.get();
-  projection->AddChild(std::move(slot));
-  slot = std::move(projection);
-  replacer.VisitOperator(*plan);
-  return *slot;
 }
 
 // An average whose rows have places of their own becomes a quotient, in a projection over its operator.
@@ -539,6 +499,7 @@ bool MendDocuments(duckdb::Binder& binder, Operator& plan, bool must_be_exact) {
 }  // namespace
 
 void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
+  EstimateFaintNumbers(binder, plan);
   GuardZeroTests(binder, *plan);
   if (std::ranges::any_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); }))
     MendNumbers(binder, plan);
