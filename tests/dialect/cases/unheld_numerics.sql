@@ -54,3 +54,4 @@ SELECT least(amount, 1000000000000000000000000000000000000000000000) FROM wallet
 SELECT least(amount, '1e50'::numeric) FROM wallets;
 -- refused 22P02
 SELECT least(amount, 'Infinity') FROM wallets;
+SELECT '3e38'::float4::numeric = 3e38;

@@ -151,7 +151,7 @@ def test_a_described_statement_keeps_its_promise(session):
     server.prepare(b"s", b"SELECT price * $1, strftime(day, $2) FROM days WHERE id = $3")
     described = server.describe_prepared(b"s")
     result = server.exec_prepared(b"s", [b"1.5", b"%d", b"10"])
-    assert [described.param_type(i) for i in range(3)] == [9000, 25, 23]  # The first is open_number.
+    assert [described.param_type(i) for i in range(3)] == [1700, 25, 23]
     assert [result.ftype(i) for i in range(2)] == [described.ftype(i) for i in range(2)]
     assert [result.get_value(0, i) for i in range(2)] == [b"3.750", b"02"]
 
