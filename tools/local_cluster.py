@@ -231,7 +231,9 @@ class Cluster:
     def pause(self, name: str) -> int:
         """Returns once every thread has stopped, which on a busy host is well after the signal was sent."""
         pid = self.send_signal(name, signal.SIGSTOP)
-        wait_until(lambda: is_stopped(pid), f"{name} to stop")
+        wait_until(lambda: has_ended(pid) or is_stopped(pid), f"{name} to stop")
+        if has_ended(pid):
+            raise ProcessLookupError(f"{name} has ended")
         return pid
 
     def resume(self, name: str) -> int:

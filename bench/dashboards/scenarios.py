@@ -19,7 +19,7 @@ from bench.harness.peers import DuckDBNative, DuckDBOnParquet
 from bench.harness.report import latencies_of, percentile_ms, print_run, print_shapes
 from bench.harness.traffic import Engine
 from bench.harness.varve_cluster import Varve, watch_usage
-from tools.local_cluster import Cluster
+from tools.local_cluster import Cluster, wait_until
 
 LOAD_PERIOD_S = 2
 P99_LIMIT_MS = 1000
@@ -118,15 +118,23 @@ class Bench:
                 versions.append(self.cluster.load("sales", file))
             return versions
 
+        def strike_owner(strike: Callable[[str], int]) -> str | None:
+            """After growth the supervisor restarts the earlier workers in turn, so the owner may have just ended."""
+            [(owner,)] = self.cluster.sql("""SELECT owner FROM sys.files WHERE table_name = 'sales'
+                                             ORDER BY row_count > 100000 DESC, file_id DESC LIMIT 1""")
+            try:
+                strike(owner)
+            except ProcessLookupError:
+                return None
+            return str(owner)
+
         def disturb() -> None:
-            owner = """SELECT owner FROM sys.files WHERE table_name = 'sales'
-                       ORDER BY row_count > 100000 DESC, file_id DESC LIMIT 1"""
             traffic.sleep_until(start + seconds / 8)
             self.cluster.resize(workers + (workers + 1) // 2)
             traffic.sleep_until(start + seconds / 2)
-            self.cluster.kill(self.cluster.sql(owner)[0][0])
+            wait_until(partial(strike_owner, self.cluster.kill), "a worker to kill")
             traffic.sleep_until(start + seconds * 3 / 4)
-            self.cluster.pause(paused := self.cluster.sql(owner)[0][0])
+            paused = wait_until(partial(strike_owner, self.cluster.pause), "a worker to pause")
             time.sleep(min(PAUSE_S, seconds / 8))
             self.cluster.resume(paused)
 
