@@ -16,8 +16,8 @@ class FooterCache {
   FooterCache(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks)
       : schemas_(database),
         masks_(chunks),
-        heat_(std::max(kLeastBytes, chunks.cache().OwnMemory() / kHeatDivisor)),
-        footers_(CapacityBeside(chunks.cache().OwnMemory())) {}
+        heat_(std::max(kLeastHeatBytes, chunks.cache().OwnMemory() / kHeatDivisor)),
+        footers_(std::max(kLeastCapacityBytes, chunks.cache().OwnMemory() / kMemoryDivisor)) {}
 
   Masks& masks() { return masks_; }
   HeatMap& heat() { return heat_; }
@@ -49,16 +49,12 @@ class FooterCache {
   }
 
  private:
-  static constexpr uint64_t kLeastBytes = 8 << 20;
-  static constexpr uint64_t kUsualCapacityBytes = 96 << 20;  // About 33,000 row groups of 14 columns.
+  static constexpr size_t kLeastCapacityBytes = 96 << 20;  // About 33,000 row groups of 14 columns.
   // A group's worker reads a little of nearly every file, so the footers that it needs grow with the whole table.
   static constexpr size_t kMemoryDivisor = 3;
+  // Heat does not give way to queries as footers do, so a small worker must keep little.
+  static constexpr size_t kLeastHeatBytes = 8 << 20;
   static constexpr size_t kHeatDivisor = 5;
-
-  // Neither footers nor heat give way to queries, so a small worker keeps fewer.
-  static uint64_t CapacityBeside(uint64_t chunk_bytes) {
-    return std::max(std::clamp(chunk_bytes / 2, kLeastBytes, kUsualCapacityBytes), chunk_bytes / kMemoryDivisor);
-  }
 
   FileSchemas schemas_;
   Masks masks_;
