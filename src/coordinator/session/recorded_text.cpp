@@ -1,5 +1,7 @@
 #include "coordinator/session/recorded_text.h"
 
+#include <absl/strings/match.h>
+
 #include "base/error.h"
 #include "catalog/names.h"
 #include "sql/engine/row_buffer.h"
@@ -19,21 +21,21 @@ bool MayBeSecret(const std::string& setting, Settings trial) try {
 std::string WithoutRows(std::string_view text) {
   const std::vector<sql::Token> tokens = sql::Tokenize(text);
   std::string kept;
-  const char* copied_to = text.data();
+  std::string_view uncopied = text;
   for (sql::TokenReader reader(tokens, text); !reader.AtEnd();) {
     if (!reader.At({"values", "("})) {
       if (!reader.Accept({"("})) reader.Skip();
       continue;
     }
     reader.Skip();
-    kept.append(copied_to, reader.Rest().data()).append("...");
+    kept.append(uncopied.substr(0, uncopied.size() - reader.Rest().size())).append("...");
     do reader.Skip();
     while (reader.At({",", "("}) && reader.Accept({","}));
     if (reader.AtEnd()) return kept;
-    copied_to = reader.Rest().data();
+    uncopied = reader.Rest();
     if (!reader.At({")"})) kept += ' ';
   }
-  return kept.append(copied_to, text.end());
+  return kept.append(uncopied);
 }
 
 }  // namespace
@@ -48,6 +50,15 @@ std::optional<std::string> TextWithoutSecret(const sql::Statement& statement, co
   const std::string& name = user->change.name();
   return fmt::format("{}{}{} SET {} = '***'", definition->tag, name.empty() ? "" : " ", name,
                      user->change.setting().name());
+}
+
+std::string TextOfRefused(std::string_view text, const Settings& settings) try {
+  // Refusals of queries must stay cheap.
+  if (!absl::StartsWithIgnoreCase(text, "set") && !absl::StartsWithIgnoreCase(text, "alter")) return std::string(text);
+  const sql::Statement statement = sql::Parse(text, settings.dialect()).at(0);
+  return TextWithoutSecret(statement, settings).value_or(statement.text);
+} catch (const Error&) {
+  return std::string(text.substr(0, text.find_first_of("'$")));
 }
 
 std::string TextOfCommit(const sql::Statement& statement, const Settings& settings) {
