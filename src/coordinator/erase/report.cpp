@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/cancel_scope.h"
 #include "catalog/files/table_files.h"
 #include "catalog/state/state.h"
 #include "sql/derived/copy_order.h"
@@ -21,6 +22,7 @@ using catalog::TableId;
 using catalog::Version;
 
 std::vector<catalog::IndexedFile> KeptFiles(const TableHistory& table) {
+  CancelScope::ThrowIfCanceled();  // The report may ask this of every table.
   std::vector<catalog::IndexedFile> files;
   for (const catalog::FileIndex& index : table.indexes()) files.append_range(index.Changed(0, kNever - 1));
   return files;
