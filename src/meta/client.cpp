@@ -20,8 +20,6 @@ namespace {
 
 // How long a canceled commit still waits for its outcome, and a client that stops for its lease to close.
 constexpr Duration kGrace = 1s;
-// A slot cannot be pinned if the follower has just jumped past it to a checkpoint.
-constexpr int kMaxPinAttempts = 8;
 
 // Carries one result from the loop to a waiting thread.
 template <typename Value>
@@ -198,11 +196,7 @@ struct Client::State final : OwnLoop, Driver {
       AwaitForStatement<Slot>(
           [this, time](Clocks clocks, Callback<Slot> done) { follower.AwaitTime(clocks, time, std::move(done)); });
     };
-    for (int attempt = 0; attempt < kMaxPinAttempts; ++attempt) {
-      const Slot slot = Await<Slot>(std::bind_front(read, &follower), &cancel);
-      if (auto snapshot = registry.Pin(slot, holder, scope, await_time)) return snapshot;
-    }
-    throw Error(sqlstate::kUnavailable, "this coordinator cannot keep up with the metadata log");
+    return registry.Pin(Await<Slot>(std::bind_front(read, &follower), &cancel), holder, scope, await_time);
   }
 
   // Nothing passes a link until the replica's witness has been found.

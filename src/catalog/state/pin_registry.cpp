@@ -19,12 +19,11 @@
 namespace varve::catalog {
 namespace {
 
-constexpr size_t kMaxRecentSlots = 4096;
 constexpr TableId kEveryTable = 0;
 
-// What a snapshot needs of its slot; the tables keep their own past.
+// What a snapshot needs of its slot; the tables keep their own past. A change copies all tags, all defaults or a user's
+// record, so only snapshots may keep a view.
 struct SlotView {
-  Slot slot;
   Version version;
   std::shared_ptr<const std::vector<pb::Warehouse>> warehouses;
   std::shared_ptr<const Users> users;
@@ -73,17 +72,10 @@ struct PinRegistry::Shared {
   std::mutex mutex;
   Catalog catalog;
   OverdueRound overdue_round;
-  std::deque<SlotView> recent;  // Consecutive, up to the catalog's.
   std::list<Reader> readers;
   std::deque<std::weak_ptr<const DerivedFiles>> derived_pins;  // Oldest first.
   Slot held_slot = 0;
   uint64_t holds_made = 0;
-
-  void RememberSlot() {
-    recent.push_back(
-        {catalog.slot(), catalog.version(), catalog.state().warehouses, catalog.state().users, catalog.state().tags});
-    if (recent.size() > kMaxRecentSlots) recent.pop_front();
-  }
 
   bool PinsEveryTable(const Reader& reader) const {
     return catalog.state().timeline.clock() <= reader.every_table_until.value_or(Duration::max());
@@ -356,14 +348,13 @@ class PinRegistry::PinnedSnapshot final : public Snapshot, public NewestUsers {
   Version newest_;  // Past the view's version once a recent time has named a later one.
 };
 
-PinRegistry::PinRegistry() : shared_(std::make_shared<Shared>()) { shared_->RememberSlot(); }
+PinRegistry::PinRegistry() : shared_(std::make_shared<Shared>()) {}
 
 std::vector<pb::Outcome> PinRegistry::Apply(Slot slot, const pb::Batch& batch) {
   const std::lock_guard lock(shared_->mutex);
   const uint64_t rounds = shared_->catalog.rounds();
   auto outcomes = shared_->catalog.Apply(slot, batch);
   if (shared_->catalog.rounds() > rounds) shared_->StartGracePeriods();
-  shared_->RememberSlot();
   return outcomes;
 }
 
@@ -371,8 +362,6 @@ void PinRegistry::Reset(Catalog catalog) {
   const std::lock_guard lock(shared_->mutex);
   VARVE_CHECK(catalog.slot() >= shared_->catalog.slot());
   std::swap(shared_->catalog, catalog);  // The old one is freed outside the lock.
-  shared_->recent.clear();
-  shared_->RememberSlot();
 }
 
 void PinRegistry::NoteTimeSinceRound(uint64_t rounds, Duration elapsed) {
@@ -408,14 +397,10 @@ bool PinRegistry::IsOpen(LeaseId lease) const {
 std::shared_ptr<Snapshot> PinRegistry::Pin(Slot slot, std::string holder, PinScope scope, AwaitTime await_time) {
   const std::lock_guard lock(shared_->mutex);
   VARVE_CHECK(slot <= shared_->catalog.slot());
-  // The last hold has let go of what was replaced before its slot. That slot is confirmed too, so it may be read
-  // instead.
-  slot = std::max(slot, shared_->held_slot);
-  if (slot < shared_->recent.front().slot) return nullptr;
-  SlotView view = shared_->recent[slot - shared_->recent.front().slot];
+  // An older slot would not do, since the last hold may have let go of what has been replaced since.
   const State& state = shared_->catalog.state();
-  if (auto left = view.tags == state.tags ? shared_->overdue_round.TagsLeft(state) : nullptr)
-    view.tags = std::move(left);
+  const auto tags_left = shared_->overdue_round.TagsLeft(state);
+  const SlotView view{shared_->catalog.version(), state.warehouses, state.users, tags_left ? tags_left : state.tags};
   const auto until = scope == PinScope::kAllTables ? std::optional(Duration::max()) : std::nullopt;
   const auto reader = shared_->readers.insert(shared_->readers.end(), {std::move(holder), view.version, until});
   return std::make_shared<PinnedSnapshot>(shared_, reader, view, std::move(await_time));

@@ -49,8 +49,7 @@ class PinRegistry {
   Timestamp time() const;
   bool IsOpen(LeaseId lease) const;
 
-  // The database after `slot`, which must be confirmed and applied; or after the last hold's slot, if that is later.
-  // Null if Reset skipped the slot or it is very old: confirm a newer one.
+  // The database after the last applied slot, which is confirmed like all that are applied, and no older than `slot`.
   std::shared_ptr<Snapshot> Pin(Slot slot, std::string holder, PinScope scope, AwaitTime await_time);
 
   // The newest that are known. Their objects are safe from collection until it is released.

@@ -139,16 +139,15 @@ TEST_F(RetentionTest, AStatementFindsItsTablesUnderNoRetentionAtAll) {
   EXPECT_EQ(transaction->ListTables(2).size(), 1);
 }
 
-TEST_F(RetentionTest, PinsAnOlderSlotUnlessAHoldHasLetItGo) {
+TEST_F(RetentionTest, PinsTheLastSlotWhateverWasConfirmedBefore) {
   const Slot slot = db.registry.slot();
   Replace();
   const auto pin = [&] { return db.registry.Pin(slot, "test", PinScope::kTablesRead, nullptr); };
-  EXPECT_EQ(pin()->version(), 1);
-  EXPECT_EQ(pin()->History().size(), 1);
+  EXPECT_EQ(pin()->version(), 2);
   db.Hold();
   EXPECT_EQ(pin()->version(), 2);
   db.RestartFromCheckpoint();
-  EXPECT_FALSE(pin());
+  EXPECT_EQ(pin()->version(), 2);
 }
 
 TEST_F(RetentionTest, IgnoresAHoldThatArrivesLate) {
