@@ -2,18 +2,21 @@
 
 import http.client
 
+from tools.local_cluster import Cluster, Node
+
 # What the column `savings` of sys.queries can list for small tables too.
 SAVINGS = ("kept result", "kept plan", "key set", "dropped join")
 
 
-def get(address, path):
+def get(address: str, path: str) -> tuple[int, str]:
     connection = http.client.HTTPConnection(address, timeout=10)
     connection.request("GET", path)
     response = connection.getresponse()
     return response.status, response.read().decode()
 
 
-def metrics(node):
+def metrics(node: Node) -> dict[str, float]:
+    assert node.metrics is not None
     status, text = get(node.metrics, "/metrics")
     assert status == 200
     samples = [line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")]
@@ -21,5 +24,5 @@ def metrics(node):
     return {name: float(value) for name, value in samples}
 
 
-def count(cluster, name):
+def count(cluster: Cluster, name: str) -> float:
     return sum(metrics(node).get(f"varve_{name}_total", 0) for node in cluster.nodes("coordinator"))

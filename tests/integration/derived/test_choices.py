@@ -202,9 +202,14 @@ def test_coordinators_with_unlike_traffic_agree_on_one_order(make_cluster):
     def choices():
         return sum(node.log().count("samples of shared in") for node in cluster.nodes("coordinator"))
 
-    with traffic(cluster, by("shop"), coordinator=0), traffic(cluster, by("channel"), coordinator=1):
-        wait_until(lambda: choices() >= 4, "four choices", timeout_s=150)
-    assert cluster.sql("SELECT count(*) FROM sys.history WHERE operation = 'CLUSTER'") == [(1,)]
+    orders = "SELECT version FROM sys.history WHERE operation = 'CLUSTER'"
+    # The better key comes first. If the other's samples did, it would rightly replace that one.
+    with traffic(cluster, by("shop"), coordinator=0):
+        first = wait_until(lambda: cluster.sql(orders), "an order")
+        with traffic(cluster, by("channel"), coordinator=1):
+            before = choices()
+            wait_until(lambda: choices() >= before + 3, "three further choices", timeout_s=150)
+    assert cluster.sql(orders) == first
 
 
 @pytest.mark.parametrize(
