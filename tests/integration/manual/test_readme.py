@@ -10,5 +10,11 @@ def test_the_chart_shows_the_recorded_figures():
 
 
 def test_the_readme_counts_the_known_issues():
-    entries = re.findall(r"^- ", (chart.ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
-    assert f"[{len(entries)} known issues](docs/known-issues.md)" in (chart.ROOT / "README.md").read_text()
+    details = (chart.ROOT / "docs/known-issues.md").read_text()
+    readme = (chart.ROOT / "README.md").read_text()
+    numbers = re.findall(r"^- \*\*.*?\*\* \((\d+)", details, re.MULTILINE | re.DOTALL)
+    assert len(numbers) == len(re.findall(r"^- ", details, re.MULTILINE))
+    assert f"[{len(numbers)} known issues](docs/known-issues.md)" in readme
+    assert re.findall(r"^- .* \((\d+)\)\.$", readme, re.MULTILINE) == numbers
+    journal = chart.ROOT / "journal/bugs"
+    assert [number for number in numbers if not any(journal.glob(f"{number}-*"))] == []
