@@ -14,7 +14,7 @@ using Verb = sql::ColumnChange::Verb;
 // Unlike a rebuild of the table, this keeps the other columns' defaults and constraints.
 constexpr std::string_view kWayRound =
     "in one transaction, add a column of the new type with the same default and constraints, fill it by UPDATE, drop "
-    "this one and rename the new one";
+    "this one and rename the new one, which then comes last among the columns";
 
 void Widen(Column& column, const Column& to) {
   const std::string& type = to.type();
