@@ -58,12 +58,10 @@ bool FamilyLoads::Bars(const ObjectRecord& own, const ObjectName& object) const 
 }
 
 std::vector<Entry> FamilyLoads::Doubts(const ObjectRecord& own, Version at) const {
-  if (own.rows_as_of() == 0) return {};
   std::vector<Entry> doubts;
   for (const auto& record : records) doubts.append_range(record->FirstLoads());
   for (const ObjectSet& set : lapsed) doubts.append_range(set.Entries());
-  const Version last = std::min(at, own.rows_as_of());
-  std::erase_if(doubts, [&](const Entry& entry) { return entry.version > last || own.Find(entry.name); });
+  std::erase_if(doubts, [&](const Entry& entry) { return entry.version > at || own.Find(entry.name); });
   if (has_lost_some) doubts.push_back({ObjectRecord::kGap, 1});
   return doubts;
 }

@@ -40,7 +40,7 @@ class ObjectSet {
 struct FamilyLoads {
   // Tells whether ONLY_NEW must refuse an object that `own`, the record of one of its tables, lacks.
   bool Bars(const ObjectRecord& own, const ObjectName& object) const;
-  // Returns what it bars for a table with that record at that version, with ObjectRecord::kGap if that may be anything.
+  // Returns what had lapsed by that version for a table with that record, with ObjectRecord::kGap for anything else.
   std::vector<ObjectRecord::Entry> Doubts(const ObjectRecord& own, Version at) const;
   bool HasGap() const;
   void Merge(const FamilyLoads& other);

@@ -49,7 +49,8 @@ void ObjectDraft::OnCreated(TableChange& created, const pb::Operation& operation
   if (old_) return old_->OnCreated(created, operation.clone().undrop());
   const pb::Operation::Clone& clone = operation.clone();
   if (clone.undrop() && KeyOf(NameOf(clone.source())) == KeyOf(created.definition.name)) return;
-  if (operation.has_clone() && rules_ > 7) InheritDoubts(created, clone);
+  // A clone that knows all of its source's lapsed objects can go on knowing which version's rows it has.
+  if (operation.has_clone() && rules_ > 7) return InheritDoubts(created, clone);
   if (operation.has_clone()) return NoteArrival(created);
   if (created.definition.kind == pb::TABLE) ToChange(created).NoteRowsAsOf(0, new_version());
 }

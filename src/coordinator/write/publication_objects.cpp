@@ -16,14 +16,16 @@ const Entry* FindIn(const std::vector<Entry>& sorted, const catalog::ObjectName&
   return entry != sorted.end() && entry->name == name ? &*entry : nullptr;
 }
 
-// The table or its family may have changed since the clone inherited its doubts.
+// The table or its family may have changed since the clone inherited its doubts. A write of the clone before its load
+// counts as one of the table.
 void RequireNoneLapsed(Transaction& transaction, const catalog::TableDefinition& table, const ObjectRecord& own,
-                       const catalog::TableDefinition& clone, const std::vector<Entry>& loaded) {
+                       const catalog::TableDefinition& clone, const ObjectRecord& of_clone,
+                       const std::vector<Entry>& loaded) {
   const auto family = transaction.snapshot()->LoadsOfFamily(table.name, clone.id);
   for (const Entry& entry : loaded) {
     if (entry.note != ObjectRecord::kFoundNew || own.Find(entry.name) || !family->Bars(ObjectRecord(), entry.name))
       continue;
-    if (family->Bars(own, entry.name)) {
+    if (family->Bars(own, entry.name) || family->Bars(of_clone.At(entry.version - 1), entry.name)) {
       throw Error("55000",
                   "\"{0}\" may already have the rows of an object that ONLY_NEW loaded into \"{1}\" in version {2}; "
                   "nothing was published. Run that COPY on a new clone of \"{0}\", where it names the object",
@@ -56,7 +58,7 @@ void StagePublishedObjects(Transaction& transaction, const catalog::TableDefinit
     for (const uint64_t part : {kept->name[0], kept->name[1], kept->tag}) change.add_taken(part);
     change.add_digests(kept->digest);
   }
-  RequireNoneLapsed(transaction, table, of_table, clone, loaded);
+  RequireNoneLapsed(transaction, table, of_table, clone, *of_clone, loaded);
   // Of an object that it had from the table, the clone may have learned that it is deleted or was stored again.
   for (const Entry& entry : of_clone->At(base).WayTo(*of_clone)) {
     if (FindIn(loaded_by_table, entry.name) || entry.name == ObjectRecord::kGap) continue;
