@@ -21,21 +21,32 @@ Only the last was built.
 
 Within one commit, the rows that went and did not come back are certainly changed. `sys.history` says how many rows the commit
 removed. If that is more, some updated row equals an earlier one, and all rows of the same loads in the replaced files count. Masks
-replace only the changed rows, so they stay exact. A commit that changes no load's rows on balance, such as `SET a = a`, counts for nothing.
+replace only the matched rows, so no other row counts. A commit that changes no load's rows on balance, such as `SET a = a`, counts for nothing.
 
 That alone refused too much. An update such as `SET amount = abs(amount)` leaves some of its rows as they were, and the other side then
-conflicted by any row of the load. So a column now clears the doubt if each of its values went once and came once, as an ID's do.
+conflicted by any row of the load. So something must clear the doubt.
 
-Two cases are still judged wrongly:
+| What clears it | Why it lost or won |
+|---|---|
+| A column whose values each went once and came once, as an ID's do | It was built, and lost data: a permuted column looks the same ([7161](bugs/7161-a-permuted-column-hides-a-conflict.md)). This entry claimed that masks stayed exact, but it cleared masked rows too |
+| Nothing | It refuses ordinary repairs of tables with an ID |
+| A count of the rows left as they were, or the assigned columns, in the commit | It is the best, and needs a new field in the log and the history. It was not built |
+| **The columns that the commit's statements did not assign, read from `sys.history`** | It won |
 
-- Without such a key, the other rows of the load in a rewritten file conflict though nobody changed them. The message says so.
-- An update that permutes a unique column, so that its rows come to equal each other's earlier values, passes for one that kept the
-  column. Its files are those that such an update would give.
+A row can only get the earlier values of another that agrees with it in all those columns. If there is no such row, it is in no doubt.
+A text that is cut, gone or not understood names no such column, and neither does one of a `PUBLISH` or an `ALTER TABLE`.
+
+What is left:
+
+- If those columns do not tell them apart, the other rows of the load in a rewritten file conflict though nobody changed them
+  ([7241](bugs/7241-publish-refuses-a-carried-row.md)). The message says so.
+- A row that an update provably left as it was counts as unchanged, even if it was masked. So do the rows of a load that have only
+  exchanged all their values, since no statement can tell that from no update.
 
 ## Cost
 
 These are three publications each, in seconds, on four cores of a crowded machine. The clone updated one row in 97, which rewrote
-every file, and so did the table in the second column. The two programs ran one after the other.
+every file, and so did the table in the second column. The two programs ran one after the other, before the fix of 7161.
 
 | Rows | Program | Only the clone changed | Both changed |
 |---|---|--:|--:|
@@ -49,10 +60,12 @@ would halve that.
 
 ## Repeats that the manual allows
 
-These were looked at with the same bugs, and are unchanged.
+These were looked at with the same bugs, and are unchanged. This entry first said that none can be told from a true repeat. That is not
+so for the first.
 
-- **A `request_id` that is used again for `INSERT ... SELECT` from a refilled table.** A true repeat also meets changed sources, since a feed
-  goes on between the tries. Comparing the sources would refuse that repeat, and its client could not learn the outcome.
+- **A `request_id` that is used again for `INSERT ... SELECT` from a refilled table.** The second write is acknowledged and stores nothing.
+  Its source has changed since the first, which the catalog can see. But a true repeat may also meet changed sources, since a feed goes on
+  between the tries, and a refusal would have to tell that client the outcome. It was not built.
 - **An ID that stays on a pooled connection.** The next client's different write is refused. An equal one has the bytes of a repeat. The
   repair guide now uses `SET LOCAL`, as the other examples do.
 - **Writes of an autocommit batch that differ between tries.** They have no ID, and look just like new writes after a repeat.

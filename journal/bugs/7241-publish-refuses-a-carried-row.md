@@ -4,6 +4,7 @@
 - **How it shows.** An update rewrites a file, and leaves some of the rows that it matched as they were. The other side changes another
   row of that load and file, and `PUBLISH` gets `40001`. Nothing is lost.
 - **Cause.** Such files cannot be told from those of a shift.
-- **Tried.** A unique column that the commit has kept clears the doubt, which covers most tables. [The design](../conflicts-of-a-publication.md)
+- **Tried.** A unique column whose values the commit had kept cleared the doubt, and lost data ([7161](7161-a-permuted-column-hides-a-conflict.md)).
+  Now the columns that the commit did not assign clear it, which covers most tables. [The design](../conflicts-of-a-publication.md)
   has the other options. The whole fix is for a rewrite to count the rows that it leaves as they were.
-- **Test.** `test_a_row_that_a_rewrite_has_only_carried_is_no_conflict_without_a_key` in test_publish.py is expected to fail.
+- **Test.** `test_nor_is_one_that_only_the_assigned_column_tells_from_others` in test_publish.py is expected to fail.

@@ -14,6 +14,7 @@
 #include "coordinator/write/publication_objects.h"
 #include "coordinator/write/row_change.h"
 #include "coordinator/write/table_options.h"
+#include "sql/assigned_columns.h"
 #include "sql/engine/row_balance.h"
 #include "sql/engine/row_conflicts.h"
 
@@ -66,14 +67,29 @@ std::vector<Column> ColumnsOnlyIn(const TableDefinition& table, const TableDefin
   return columns;
 }
 
-// The history has a bound, so it may have forgotten the commit.
-std::optional<uint64_t> RowsRemovedBy(const catalog::State& state, catalog::TableId table, Version version) {
+// The history has a bound, so it may have forgotten the commit, or its statements.
+sql::Revision CommittedRevision(const catalog::State& state, Version version, TablePtr before, TablePtr after) {
+  sql::Revision revision{.before = std::move(before), .after = std::move(after)};
+  const TableDefinition& table = revision.after->definition();
   const auto is_earlier = [&](const catalog::pb::HistoryRecord& row) { return row.version() < version; };
   for (const auto& row : state.history.items() | std::views::drop(state.history.CountLeading(is_earlier))) {
     if (row.version() != version) break;
-    if (row.table_id() == table) return row.rows_removed();
+    if (row.table_id() != table.id) continue;
+    revision.removed_rows = row.rows_removed();
+    revision.unassigned = sql::UnassignedColumns(row.statement(), table.columns);
+    break;
   }
-  return std::nullopt;
+  return revision;
+}
+
+// The operations have the texts that the commit's history will have.
+std::vector<catalog::ColumnId> UnassignedBy(const Transaction& transaction, const TableDefinition& table) {
+  std::string statements;
+  for (const Operation& operation : transaction.operations()) {
+    if (operation.table().id() == table.id && !operation.statement().empty())
+      statements += operation.statement() + "; ";
+  }
+  return sql::UnassignedColumns(statements, table.columns);
 }
 
 // This counts as a commit does. The operations tell only the rows that they add, and the row counts give the rest.
@@ -180,13 +196,15 @@ class Publication {
   std::vector<sql::Revision> RevisionsOf(const TableDefinition& side, const TablePtr& base) const {
     std::vector<sql::Revision> revisions;
     TablePtr last = Past(side, transaction_.version());
-    if (const TablePtr staged = transaction_.Find(side.name); !staged->last_change())
-      revisions.push_back({last, staged, RowsRemovedBy(transaction_, *last, *staged)});
+    if (const TablePtr staged = transaction_.Find(side.name); !staged->last_change()) {
+      revisions.push_back({last, staged, RowsRemovedBy(transaction_, *last, *staged),
+                           UnassignedBy(transaction_, staged->definition())});
+    }
     const Version created = newest_.state().tables.Find(side.id)->created();
     while (last != base && last->files().rows_revised > origin().version()) {
       const Version version = last->files().rows_revised;
       last = version == created ? base : Past(side, version - 1);
-      revisions.push_back({last, Past(side, version), RowsRemovedBy(newest_.state(), side.id, version)});
+      revisions.push_back(CommittedRevision(newest_.state(), version, last, Past(side, version)));
     }
     std::erase_if(revisions, [](const sql::Revision& revision) {
       const catalog::FileDiff diff = catalog::DiffFiles(revision.before.get(), revision.after.get());

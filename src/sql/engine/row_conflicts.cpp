@@ -20,8 +20,6 @@ using catalog::pb::Column;
 
 // No version is as high as this, so one number can name a revision and a load.
 constexpr int64_t kLoadsPerStep = int64_t{1} << 36;
-// Each costs a query, so only the columns with the most values are tried.
-constexpr size_t kMostKeysTried = 8;
 
 pb::TableScan ScanOfRows(const catalog::TableName& name, std::vector<Column> columns) {
   columns.push_back(HiddenColumn(catalog::kLoadedVersionColumn));
@@ -66,6 +64,20 @@ std::string CountsOf(const pb::TableScan& scan, int input) {
       ListOf(scan, IdsOf(scan), Texts::kMade), input);
 }
 
+// Lists the step, the load, and each column that the step is known not to have assigned.
+std::string KeptValuesOf(const pb::TableScan& scan, std::span<const Revision> revisions) {
+  std::string kept = "step, " + LoadOf(scan);
+  for (const ColumnId id : IdsOf(scan)) {
+    std::vector<int64_t> steps;
+    for (const auto [index, revision] : revisions | std::views::enumerate) {
+      if (std::ranges::contains(revision.unassigned, id)) steps.push_back(index + 1);
+    }
+    if (!steps.empty())
+      kept += fmt::format(", CASE WHEN step IN ({}) THEN c{} END", fmt::join(steps, ", "), PlaceOf(scan, id));
+  }
+  return kept;
+}
+
 bool HaveSameColumns(const Revision& a, const Revision& b) {
   return std::ranges::equal(a.after->definition().columns, b.after->definition().columns, catalog::SameColumn);
 }
@@ -75,7 +87,8 @@ bool HaveSameColumns(const Revision& a, const Revision& b) {
 // Some revisions of one table, which are numbered from 1 as its steps.
 struct RowConflicts::Side {
   pb::TableScan scan;
-  std::set<int64_t> doubted;  // In each of these steps and loads, all rows that went count as changed.
+  std::string kept;           // An updated row has kept the values of these expressions.
+  std::set<int64_t> doubted;  // In each of these steps and loads, a row may have taken another's values.
 };
 
 pb::TableScan RowConflicts::ScanOfSteps(std::span<const Revision> revisions, std::vector<Column> columns) const {
@@ -86,7 +99,8 @@ pb::TableScan RowConflicts::ScanOfSteps(std::span<const Revision> revisions, std
 }
 
 RowConflicts::Side RowConflicts::Read(std::span<const Revision> revisions, std::vector<Column> columns) const {
-  Side side{ScanOfSteps(revisions, columns)};
+  Side side{.scan = ScanOfSteps(revisions, std::move(columns))};
+  side.kept = KeptValuesOf(side.scan, revisions);
   const std::string text =
       fmt::format("SELECT step, coalesce({}, 0), sum(gone - came)::BIGINT FROM {} WHERE gone > came GROUP BY ALL",
                   LoadOf(side.scan), CountsOf(side.scan, 0));
@@ -98,28 +112,17 @@ RowConflicts::Side RowConflicts::Read(std::span<const Revision> revisions, std::
     if (revisions[step - 1].removed_rows.value_or(UINT64_MAX) > visibly_removed[step])
       side.doubted.insert(step * kLoadsPerStep + row[1].GetValue<int64_t>());
   }
-  if (side.doubted.empty()) return side;
-  // A column tells the rows apart if each of its values went once and came once. No row then took another's place.
-  std::ranges::stable_sort(columns, std::greater(), [&](const Column& column) {
-    return revisions.back().after->Summarize(column.id()).distinct_count();
-  });
-  for (const Column& key : columns | std::views::take(kMostKeysTried)) {
-    if (side.doubted.empty()) break;
-    const pb::TableScan scan = ScanOfSteps(revisions, {key});
-    const std::string keyed =
-        fmt::format("SELECT step * {} + coalesce(c1, 0) FROM {} GROUP BY 1 HAVING bool_and(gone = 1 AND came = 1)",
-                    kLoadsPerStep, CountsOf(scan, 0));
-    for (const auto& row : RowsOf(engine_, {keyed, {scan}}, new_context_()))
-      side.doubted.erase(row[0].GetValue<int64_t>());
-  }
   return side;
 }
 
-// A step has taken a row of the base if it took more copies than the earlier steps had added.
+// A step has taken a row of the base if it took more copies than the earlier steps had added. A row can only have got
+// the values of another that agreed with it in all that the step kept, so it is in no doubt if there was none.
 std::string RowConflicts::ChangedRowsOf(const Side& side, int input, const std::vector<ColumnId>& ids) const {
-  const std::string is_doubted = side.doubted.empty() ? "false"
-                                                      : fmt::format("step * {} + {} IN ({})", kLoadsPerStep,
-                                                                    LoadOf(side.scan), fmt::join(side.doubted, ", "));
+  const std::string is_doubted =
+      side.doubted.empty()
+          ? "false"
+          : fmt::format("step * {} + {} IN ({}) AND sum((gone > 0)::INTEGER) OVER (PARTITION BY {}) > 1", kLoadsPerStep,
+                        LoadOf(side.scan), fmt::join(side.doubted, ", "), side.kept);
   return fmt::format(
       "SELECT {listed} FROM (SELECT *, sum(came - gone) OVER (PARTITION BY {all} ORDER BY step) - came + gone AS added "
       "FROM (SELECT *, CASE WHEN {is_doubted} THEN gone ELSE gone - came END AS taken FROM {counts} "
@@ -178,7 +181,11 @@ std::optional<std::string> RowConflicts::FindWritten(const catalog::Table& stead
   // The column is c0 in these scans, and the load c1.
   const std::string in_new_row =
       fmt::format("WHERE came > gone AND c0 IS NOT NULL AND (c1 IS NULL OR c1 > {})", base_version_);
-  const std::string in_old_row = fmt::format("WHERE came > gone AND c1 <= {}", base_version_);
+  // A NULL that replaces no value is that of a new row, which a publication or a restore has brought.
+  const std::string in_old_row = fmt::format(
+      "WHERE came <> gone AND c1 <= {} GROUP BY step, c1 "
+      "HAVING bool_or(came > gone) AND bool_or(came < gone OR c0 IS NOT NULL)",
+      base_version_);
   for (const Column& column : columns) {
     if (has_any(ScanSinceBase(steady, {column}), in_new_row) || has_any(ScanOfSteps(revisions, {column}), in_old_row))
       return column.name();
@@ -195,9 +202,11 @@ std::optional<std::string> RowConflicts::FindWritten(const catalog::Table& stead
   return has_any(scan, in_equal_rows) ? std::optional(columns.front().name()) : std::nullopt;
 }
 
+// Published and restored rows keep an earlier _loaded_version, so every load counts that has grown.
 int64_t RowConflicts::CountNewRows(const catalog::Table& steady) const {
-  const std::string text = fmt::format(
-      "SELECT coalesce(sum(change), 0)::BIGINT FROM varve_changed_files(0) WHERE c0 IS NULL OR c0 > {}", base_version_);
+  const std::string text =
+      "SELECT coalesce(sum(gained), 0)::BIGINT FROM (SELECT sum(change) AS gained FROM varve_changed_files(0) "
+      "GROUP BY c0) WHERE gained > 0";
   return RowsOf(engine_, {text, {ScanSinceBase(steady, {})}}, new_context_()).at(0).at(0).GetValue<int64_t>();
 }
 

@@ -16,7 +16,8 @@ namespace varve::sql {
 struct Revision {
   std::shared_ptr<const catalog::Table> before;
   std::shared_ptr<const catalog::Table> after;
-  std::optional<uint64_t> removed_rows;  // Its statements deleted or updated so many, if that is known.
+  std::optional<uint64_t> removed_rows;       // Its statements deleted or updated so many, if that is known.
+  std::vector<catalog::ColumnId> unassigned;  // They are known to have assigned none of these columns.
 };
 
 // Compares what two tables have done to the rows of a common version, the base. At most one of them, the altered one,
@@ -25,7 +26,8 @@ struct Revision {
 // Nothing is netted across commits, so a row counts as changed even if another has since come to equal it. Within a
 // commit, an updated row that equals another's earlier values looks like one that a rewritten file has only carried.
 // The commit's count of removed rows shows if there are any. Each row of the files that it replaced then counts as
-// changed, if the commit has visibly changed a row of the same load and no key tells those rows apart.
+// changed, if the commit has visibly changed a row of the same load, unless the columns that it did not assign tell the
+// row from all others. Values alone prove nothing, since an update may permute a unique column.
 class RowConflicts {
  public:
   struct SharedRows {

@@ -189,8 +189,16 @@ def test_a_conflict_counts_that_is_committed_while_it_runs(connect, db, repair, 
     assert sqlstate(db, "COMMIT") == "40001"
 
 
-def test_a_notice_counts_the_rows_that_a_new_column_leaves_at_its_default(db):
-    play(db, "ALTER TABLE fix ADD z INT | UPDATE fix SET z = id | INSERT INTO sales VALUES (4, 40), (5, 50)")
+@pytest.mark.parametrize(
+    "gain",
+    [
+        "INSERT INTO sales VALUES (4, 40), (5, 50)",
+        "CREATE TABLE job CLONE sales | INSERT INTO job VALUES (4, 40), (5, 50) | DELETE FROM job WHERE id = 3"
+        " | CREATE OR REPLACE TABLE fix CLONE sales | ALTER TABLE sales PUBLISH job",
+    ],
+)
+def test_a_notice_counts_the_rows_that_a_new_column_leaves_at_its_default(db, gain):
+    play(db, f"{gain} | ALTER TABLE fix ADD z INT | UPDATE fix SET z = id WHERE id < 3")
     notices = []
     db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     db.execute(PUBLISH)
@@ -261,6 +269,7 @@ def feed(cluster, db, schema):
 CLONE = "CREATE OR REPLACE TABLE fix CLONE sales"
 REBUILD = "LOAD sales | CREATE TABLE rebuilt AS FROM sales | DROP TABLE sales | ALTER TABLE rebuilt RENAME TO sales"
 RESTORE = "LOAD sales | RESTORE TABLE sales TO VERSION {cloned}"
+RECREATE = "ALTER TABLE sales RENAME TO saved | CREATE TABLE sales (id INT, amount INT)"
 PUT_BACK = "INSERT INTO sales VALUES (4, 40)"
 
 
@@ -273,6 +282,10 @@ PUT_BACK = "INSERT INTO sales VALUES (4, 40)"
         (f"{REBUILD} | {CLONE} | CREATE OR REPLACE TABLE fix AS FROM fix | LOAD fix ONLY_NEW", "55000"),
         (f"{RESTORE} | {PUT_BACK} | {CLONE} | LOAD fix ONLY_NEW", "55000"),
         (f"{RESTORE} | {CLONE} | LOAD fix ONLY_NEW | {PUT_BACK} | {PUBLISH}", "55000"),
+        (f"{RESTORE} | {CLONE} | INSERT INTO fix VALUES (4, 40) | LOAD fix ONLY_NEW", "55000"),
+        (f"{RESTORE} | {CLONE} | CREATE TABLE b CLONE fix | INSERT INTO b VALUES (4, 40) | LOAD b ONLY_NEW", "55000"),
+        (f"LOAD sales | {RECREATE} | {CLONE} | INSERT INTO fix FROM saved | LOAD fix ONLY_NEW", "55000"),
+        (f"{RECREATE} | {CLONE} | LOAD saved | INSERT INTO fix FROM saved | LOAD fix ONLY_NEW | {PUBLISH}", "55000"),
         (f"LOAD sales | DELETE FROM sales | {CLONE} | LOAD fix | LOAD sales | {PUBLISH}", "40001"),
         (f"LOAD fix ONLY_NEW | LOAD sales ONLY_NEW | FORGET sales | {PUBLISH}", "40001"),
         (f"LOAD fix ONLY_NEW | LOAD sales ONLY_NEW | FORGET fix | {PUBLISH}", "40001"),
@@ -298,6 +311,7 @@ def test_no_load_through_a_clone_doubles_an_object(feed, steps, refusal):
         (f"{REBUILD} | {CLONE} | LOAD fix MARK_LOADED", 1),
         (f"{REBUILD} | {CLONE} | DELETE FROM fix WHERE id = 4 | LOAD fix ONLY_NEW RELOAD", 1),
         (f"{RESTORE} | {CLONE} | LOAD fix ONLY_NEW", 1),
+        (f"LOAD sales | {RECREATE} | {CLONE} | LOAD fix ONLY_NEW", 1),
         (f"{RESTORE} | {CLONE} | LOAD fix | INSERT INTO sales VALUES (5, 50)", 1),
         (f"LOAD sales | {CLONE} | DELETE FROM fix WHERE id = 4 | LOAD fix", 1),
         (f"LOAD sales | {CLONE} | FORGET fix", 2),
@@ -420,9 +434,58 @@ def test_a_join_on_all_columns_of_a_wide_table_is_planned(db):
     assert db.execute(f"DELETE FROM sales USING {few} AS few WHERE {same}").rowcount == changed > 0
 
 
-@pytest.mark.xfail(strict=True, reason="bug 7241")
 def test_a_row_that_a_rewrite_has_only_carried_is_no_conflict_without_a_key(db):
     play(db, "SET masks = never | TRUNCATE sales | INSERT INTO sales VALUES (1, -1), (1, 2), (2, 2), (3, 2)")
     play(db, f"{CLONE} | UPDATE fix SET amount = abs(amount) WHERE id = 1 | DELETE FROM sales WHERE id = 3")
     db.execute(PUBLISH)
     assert rows(db, "sales") == [(1, 1), (1, 2), (2, 2)]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 7241")
+def test_nor_is_one_that_only_the_assigned_column_tells_from_others(db):
+    play(db, "SET masks = never | TRUNCATE sales | INSERT INTO sales VALUES (1, -1), (1, 2), (1, 3)")
+    play(db, f"{CLONE} | UPDATE fix SET amount = abs(amount) WHERE amount < 3 | DELETE FROM sales WHERE amount = 3")
+    db.execute(PUBLISH)
+    assert rows(db, "sales") == [(1, 1), (1, 2)]
+
+
+@pytest.mark.parametrize("masks", ["always", "never"])
+@pytest.mark.parametrize(("rotator", "deleter"), [("fix", "sales"), ("sales", "fix")])
+@pytest.mark.parametrize(
+    "rotation",
+    [
+        "UPDATE {0} SET id = id % 7 + 1",
+        "UPDATE {0} SET amount = amount, ID = id % 7 + 1",
+        "MERGE INTO {0} USING (SELECT 1) ON true WHEN MATCHED THEN UPDATE SET id = id % 7 + 1",
+        "BEGIN | DELETE FROM {0} WHERE id = 9 -- Stray. | UPDATE {0} SET id = id % 7 + 1 | COMMIT",
+        "BEGIN | DELETE FROM {0} WHERE id = 9 /*{1}*/ AND true | UPDATE {0} SET id = id % 7 + 1 | COMMIT",
+        "BEGIN | ALTER TABLE {0} RENAME id TO k | UPDATE {0} SET k = k % 7 + 1"
+        " | ALTER TABLE {0} RENAME k TO id | COMMIT",
+    ],
+)
+def test_an_update_that_permutes_a_unique_column_hides_no_conflict(db, rotation, rotator, deleter, masks):
+    play(db, f"SET masks = {masks} | TRUNCATE sales | INSERT INTO sales VALUES (9, 9)")
+    play(db, f"INSERT INTO sales SELECT i, (i = 7)::INT FROM generate_series(1, 7) AS days(i) | {CLONE}")
+    play(db, f"{rotation.format(rotator, 'x' * 1000)} | DELETE FROM {deleter} WHERE id = 3")
+    assert sqlstate(db, PUBLISH) == "40001"
+
+
+@pytest.mark.parametrize("masks", ["always", "never"])
+@pytest.mark.parametrize(
+    "repair",
+    [
+        "UPDATE sales SET amount = greatest(amount, 15) WHERE id < 3 | DELETE FROM fix WHERE id = 3",
+        "DELETE FROM fix WHERE id = 3 | BEGIN | UPDATE sales SET amount = greatest(amount, 15) WHERE id < 3",
+        "DELETE FROM sales WHERE id = 3 | MERGE INTO fix USING (VALUES (1, 15), (2, 20)) AS right_ones(k, v) ON id = k"
+        " WHEN MATCHED THEN UPDATE SET amount = v",
+    ],
+)
+def test_columns_that_were_not_assigned_tell_the_rows_apart(db, repair, masks):
+    play(db, f"SET masks = {masks} | {repair} | {PUBLISH} | COMMIT")
+    assert rows(db, "sales") == [(1, 15), (2, 20)]
+
+
+def test_a_row_that_another_clone_brought_has_not_written_a_column_in_which_it_has_null(db):
+    play(db, f"CREATE TABLE job CLONE sales | INSERT INTO job VALUES (4, NULL) | {CLONE}")
+    play(db, f"ALTER TABLE sales PUBLISH job | ALTER TABLE fix DROP amount | {PUBLISH}")
+    assert rows(db, "sales") == [(1,), (2,), (3,), (4,)]

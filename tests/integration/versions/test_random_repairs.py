@@ -31,10 +31,12 @@ def outcome(db, statement):
 def test_each_refusal_is_due_and_each_publication_is_right(cluster, seed):
     with cluster.connect(options=f"-c search_path=repairs{seed}") as db:
         db.execute(f"CREATE SCHEMA repairs{seed}")
-        history = RepairHistory(cluster, seed, lambda statement: outcome(db, statement))
+        notices = []
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        history = RepairHistory(cluster, seed, lambda statement: outcome(db, statement), notices)
         history.play(40)
     print(history.outcomes)
-    assert all(history.outcomes[kind] for kind in ("published", "rows", "dropped column")), history.outcomes
+    assert all(history.outcomes[kind] for kind in ("published", "rows", "dropped column", "restored")), history.outcomes
 
 
 def test_so_it_is_if_the_coordinator_is_killed_while_it_publishes(make_cluster):
