@@ -65,8 +65,10 @@ so for the first.
 
 - **A `request_id` that is used again for `INSERT ... SELECT` from a refilled table.** The second write is acknowledged and stores nothing.
   Its source has changed since the first, which the catalog can see. But a true repeat may also meet changed sources, since a feed goes on
-  between the tries, and a refusal would have to tell that client the outcome. It was not built.
+  between the tries, and a refusal would have to tell that client the outcome. An error could, so this is the open bug
+  [7375](bugs/7375-a-request-id-hides-a-refilled-source.md).
 - **An ID that stays on a pooled connection.** The next client's different write is refused. An equal one has the bytes of a repeat. The
   repair guide now uses `SET LOCAL`, as the other examples do.
 - **Writes of an autocommit batch that differ between tries.** They have no ID, and look just like new writes after a repeat.
-- **`ONLY_NEW` of a table's own export, or of what the first releases loaded.** The catalog has no record of those objects.
+- **`ONLY_NEW` of a table's own export, or of what the first releases loaded.** The catalog has no record of those objects. It could have
+  one of an export, so that is the open bug [7376](bugs/7376-only-new-loads-a-tables-own-export.md).

@@ -345,7 +345,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
       std::ranges::transform(signature.types, signature.types.begin(), pgtypes::WithOidArrays);
       for (auto& parameter : signature.parameters) parameter.type = parameter.type.transform(pgtypes::WithOidArrays);
     }
-    pgtypes::Description description{.parameters = DescribeParameters(parsed, signature, parameter_types)};
+    pgtypes::Description description{.parameters = DescribeParameters(signature, parameter_types)};
     if (!parsed.is_select()) return description;
     NameColumns(parsed, signature.names);
     if (IsSentInPostgres(parsed)) dialect::FitResult(parsed.text, signature.names, signature.types);
@@ -426,7 +426,11 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     workspace->state().makes_table = workspace->state().feeds_plans = true;
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
     InlineConstantSubqueries(*bound.plan);
-    return FindNeeds(*bound.binder, std::move(bound.plan));
+    const bool is_materializable =
+        RuledTables(workspace->connection()).empty() && workspace->state().stability.other_input.empty();
+    QueryNeeds needs = FindNeeds(*bound.binder, std::move(bound.plan));
+    needs.is_materializable = is_materializable;
+    return needs;
   });
 }
 
