@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "pgtypes/values.h"
 #include "pgwire/claim.h"
+#include "sql/followed_settings.h"
 #include "sql/statement.h"
 
 namespace varve::pgwire {
@@ -27,6 +28,7 @@ struct Outcome {
   std::string tag;
   std::unique_ptr<pgtypes::Rows> rows;  // Destroyed before its session, and at the latest when its transaction ends.
   std::vector<std::string> notices;     // What the user should know of a statement that succeeded.
+  sql::FollowedSettings followed;
 };
 
 // Whether a statement could get this error for its text alone. PostgreSQL checks rights only once a statement runs.
@@ -42,9 +44,12 @@ struct Check {
   std::optional<std::vector<pgtypes::ResultColumn>> columns;
 };
 
-struct SettingsChange {
-  std::map<std::string, std::string> before;
-  std::map<std::string, std::string> after;
+// A statement that the protocol runs itself, as the session records it. It has succeeded unless it is told otherwise
+// before it is destroyed.
+class OwnStatement {
+ public:
+  virtual ~OwnStatement() = default;
+  virtual void Fail(const Error& error) = 0;
 };
 
 // What a connection's statements mean. Calls come one at a time, may block, and throw varve::Error.
@@ -74,10 +79,8 @@ class Session {
   // transaction keeps no snapshot, so that the caller must plan the query now.
   virtual bool TakeSnapshot() { return true; }
   virtual std::map<std::string, std::string> CopySettings() const { return {}; }
-  // An open query keeps the settings of its start, where PostgreSQL's follows later ones. So this throws 0A000 if its
-  // rows could differ by the change.
-  virtual void RefuseIfRowsFollow(const sql::Query& /*query*/, std::span<const pgtypes::Parameter> /*parameters*/,
-                                  const SettingsChange& /*change*/) {}
+  // The result may be null, and is destroyed before the session.
+  virtual std::unique_ptr<OwnStatement> RecordOwn(const sql::Statement& /*statement*/) { return nullptr; }
   // The next two are called before a request has a thread, so they must not block. `text` is empty unless the request
   // is a LoneQuery, and the claim must then be of the kind kOther.
   virtual Claim ClaimFor(std::string_view /*text*/) { return {.user = user_id()}; }

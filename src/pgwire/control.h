@@ -18,4 +18,7 @@ bool MayBlock(const sql::Statement& control);
 // thread that parses it.
 bool LooksLikeControl(std::string_view text);
 
+// Gives the text from its first token on.
+std::string_view AfterLeadingComments(std::string_view text);
+
 }  // namespace varve::pgwire

@@ -479,7 +479,7 @@ void Conversation::OnExecute(pgtypes::FieldReader& reader) {
     if (!portal->started) {
       Start(*portal);
     } else if (portal->rows) {
-      runner_.BeginPart(*portal);
+      StatementRunner::BeginPart(*portal);
     } else if (portal->prepared->statement) {
       throw Error(sqlstate::kUndefinedCursor, "portal \"{}\" has already run", name);
     }
@@ -567,6 +567,7 @@ void Conversation::AddRows() {
   }
   is_complete = sent == limit || count == 0;
   portal->has_given_all_rows = is_complete && sent != limit;
+  if (is_complete) runner_.EndPart();
 }
 
 void Conversation::Fail(const Error& error) {

@@ -81,9 +81,11 @@ struct Portal {
   std::shared_ptr<pgtypes::Rows> rows;  // A FETCH shares its cursor's.
   uint64_t rows_allowed = kAllRows;
   bool has_given_all_rows = false;
-  // This is null until its transaction changes a setting while it is open.
-  std::unique_ptr<SettingsChange> settings;
-  bool are_settings_checked = true;
+  // An open query keeps the settings of its start, where PostgreSQL's follows later ones. So it gives no rows while one
+  // that it follows has another value.
+  sql::FollowedSettings followed;
+  std::optional<sql::FollowedSettings::Values> first_settings;  // It is empty until a setting is changed.
+  std::optional<std::string> changed_setting;
   KeptMemory::Share share;
   KeptMemory::Share tree_share;
 

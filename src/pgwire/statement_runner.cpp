@@ -10,6 +10,7 @@
 #include "pgwire/keeping.h"
 #include "sql/parse/clauses.h"
 #include "sql/parse/statement_facts.h"
+#include "sql/setting_names.h"
 
 namespace varve::pgwire {
 namespace {
@@ -102,6 +103,8 @@ void StatementRunner::Start(Portal& portal, bool last) {
   }
   if (!prepared.statement) return;
   BeginStatement(*prepared.statement);
+  if (prepared.As<sql::Fetch>() || prepared.As<sql::CloseCursor>() || prepared.As<sql::Deallocate>())
+    own_statement_ = session_.RecordOwn(*prepared.statement);
   if (const auto* fetch = prepared.As<sql::Fetch>()) {
     Fetch(portal, *fetch);
   } else if (const auto* close = prepared.As<sql::CloseCursor>()) {
@@ -119,14 +122,15 @@ void StatementRunner::Start(Portal& portal, bool last) {
   } else {
     RunInSession(portal, last);
   }
-  if (portal.rows) CheckPromises(portal);
+  portal.rows ? CheckPromises(portal) : EndPart();
 }
 
 void StatementRunner::BeginPart(Portal& portal) {
-  if (!portal.are_settings_checked) {
-    interrupt_.BeginWork();
-    session_.RefuseIfRowsFollow(*sql::QueryOf(*portal.prepared->statement), portal.parameters, *portal.settings);
-    portal.are_settings_checked = true;
+  if (portal.changed_setting) {
+    throw Error(
+        sqlstate::kNotSupported,
+        "this cursor's rows depend on {}, which has changed since it was opened; set that first, or open it again",
+        sql::WithCapitals(*portal.changed_setting));
   }
   portal.rows->BeginPart();
 }
@@ -145,6 +149,7 @@ void StatementRunner::NoteCommit() {
 }
 
 void StatementRunner::Fail(const Error& error, const pgtypes::Rows* being_sent) {
+  if (const auto failed = std::move(own_statement_)) failed->Fail(error);
   // A rollback to the last savepoint brings those from before it back into use, unless they may have lost rows.
   const uint64_t savepoint = session_.status() == TransactionStatus::kIdle ? 0 : session_.savepoint();
   portals_.RemoveIf([&](const Portal& portal) {
@@ -197,9 +202,6 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
 
 void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare, bool last) {
   const bool with_hold = sql::IsWithHold(*portal.prepared->statement);
-  if (last && session_.status() == TransactionStatus::kIdle && !with_hold) {
-    throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR can only be used in transaction blocks");
-  }
   const auto cursor = std::make_shared<Portal>(Portal{
       .prepared = portal.prepared,
       .parameters = portal.parameters,
@@ -209,9 +211,17 @@ void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare,
       .savepoint = portal.savepoint,
       .tag = "SELECT",
   });
-  AddPortal(declare.name, cursor);
+  try {
+    if (last && session_.status() == TransactionStatus::kIdle && !with_hold)
+      throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR can only be used in transaction blocks");
+    AddPortal(declare.name, cursor);
+  } catch (const Error& reason) {
+    session_.NoteRefusal(portal.prepared->statement->text, reason);
+    throw;
+  }
   RunInSession(portal, last);
   cursor->rows = std::move(portal.rows);
+  cursor->followed = std::move(portal.followed);
   portal.tag = "DECLARE CURSOR";
 }
 
@@ -234,6 +244,7 @@ void StatementRunner::StartBoundQueries(bool for_control) {
       Outcome outcome = session_.Plan(*portal->prepared->statement, portal->parameters);
       portal->tag = std::move(outcome.tag);
       portal->rows = std::move(outcome.rows);
+      portal->followed = std::move(outcome.followed);
       if (portal->rows) CheckPromises(*portal);
     } catch (const Error& error) {
       // The client's statement is what was canceled, or took too long.
@@ -267,8 +278,7 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   const bool changes_settings = set || rolls_back_part;
   if (changes_settings) {
     portals_.ForEach([&](Portal& other) {
-      if (IsBeingComputed(other) && !other.settings)
-        other.settings = std::make_unique<SettingsChange>(session_.CopySettings());
+      if (IsBeingComputed(other) && !other.first_settings) other.first_settings = session_.CopySettings();
     });
   }
 
@@ -281,9 +291,8 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   if (commits) NoteCommit();
   if (changes_settings) {
     portals_.ForEach([&](Portal& other) {
-      if (!IsBeingComputed(other) || !other.settings) return;
-      other.settings->after = session_.CopySettings();
-      other.are_settings_checked = other.settings->after == other.settings->before;
+      if (IsBeingComputed(other) && other.first_settings)
+        other.changed_setting = other.followed.FindChanged(*other.first_settings, session_.CopySettings());
     });
   }
   for (const std::string& notice : outcome.notices) channel_.out.NoticeResponse(notice);
@@ -303,6 +312,7 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   }
   portal.tag = std::move(outcome.tag);
   portal.rows = std::move(outcome.rows);
+  portal.followed = std::move(outcome.followed);
 }
 
 }  // namespace varve::pgwire

@@ -34,7 +34,9 @@ class StatementRunner {
   void Start(Portal& portal, bool last);
 
   // The client asks for more rows of a portal that has started.
-  void BeginPart(Portal& portal);
+  static void BeginPart(Portal& portal);
+  // The rows that the client asked for are ready to be sent.
+  void EndPart() { own_statement_.reset(); }
 
   // Whether it is a control statement that needs only a moment.
   bool IsQuick(const sql::Statement& statement) const;
@@ -65,7 +67,8 @@ class StatementRunner {
   Registry<Prepared> statements_{
       {"prepared statement", kMaxPreparedStatements, sqlstate::kDuplicateStatement, sqlstate::kUndefinedStatement}};
   Registry<Portal> portals_{{"cursor", kMaxPortals, sqlstate::kDuplicateCursor, sqlstate::kUndefinedCursor}};
-  bool unsynced_ = false;  // A statement has run since the last Sync.
+  std::unique_ptr<OwnStatement> own_statement_;  // A FETCH lasts until it has its rows.
+  bool unsynced_ = false;                        // A statement has run since the last Sync.
 };
 
 }  // namespace varve::pgwire

@@ -195,10 +195,12 @@ def test_a_write_does_not_wait_for_an_unread_asyncpg_cursor(service):
             tables = "scratch.awaited a, scratch.awaited b, scratch.awaited c"
             await db.cursor(f"SELECT sum((a.n * b.n + c.n) % 7) FROM {tables}")
             await db.execute("INSERT INTO scratch.awaited VALUES (-1)")
-            earlier = await db.cursor("SELECT count(*), min(n) FROM scratch.awaited")
-            await db.execute("DELETE FROM scratch.awaited WHERE n < 5; SET LOCAL application_name = later")
+            earlier = await db.cursor("SELECT count(*), min(n), to_timestamp(0) FROM scratch.awaited")
+            await db.execute("DELETE FROM scratch.awaited WHERE n < 5; SET LOCAL TimeZone = 'Asia/Tokyo'")
             await db.execute("DROP TABLE scratch.awaited")
-            assert tuple(await earlier.fetchrow()) == (100001, -1)
+            await db.execute("SET LOCAL app.progress = 1")
+            count, least, instant = await earlier.fetchrow()
+            assert (count, least, instant.timestamp()) == (100001, -1, 0)
         with pytest.raises(asyncpg.FeatureNotSupportedError, match="depend on TimeZone"):
             async with db.transaction():
                 zoned = await db.cursor("SELECT current_setting('TimeZone')")

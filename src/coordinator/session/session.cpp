@@ -70,6 +70,17 @@ auto Repinning(SessionState& state, const auto& read) {
   }
 }
 
+class RecordedStatement : public pgwire::OwnStatement {
+ public:
+  explicit RecordedStatement(std::shared_ptr<QueryRun> run) : run_(std::move(run)) {}
+  ~RecordedStatement() override { run_->End(); }
+
+  void Fail(const Error& error) override { run_->End(error.code()); }
+
+ private:
+  const std::shared_ptr<QueryRun> run_;
+};
+
 }  // namespace
 
 pgtypes::Description Session::Describe(const sql::Statement& statement,
@@ -154,7 +165,12 @@ Outcome Session::Plan(const sql::Statement& query, std::span<const pgtypes::Para
 
 Outcome Session::Execute(Call call) {
   const sql::Statement& statement = call.statement;
-  RefuseIfFailed(status(), state_.guard(), statement);
+  try {
+    RefuseIfFailed(status(), state_.guard(), statement);
+  } catch (const Error& reason) {
+    NewRun(TextWithoutSecret(statement, settings()).value_or(statement.text))->End(reason.code());
+    throw;
+  }
   notices_.clear();
   transaction().writes().lone.reset();
   if (!Writes(statement)) return ExecuteWithinLimits(std::move(call));
@@ -252,41 +268,8 @@ bool Session::TakeSnapshot() {
   return state_.work() != nullptr;
 }
 
-void Session::RefuseIfRowsFollow(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
-                                 const pgwire::SettingsChange& change) {
-  std::set<std::string> changed;
-  for (const auto& [name, value] : change.before) {
-    if (!change.after.contains(name) || change.after.at(name) != value) changed.insert(name);
-  }
-  for (const std::string& name : change.after | std::views::keys) {
-    if (!change.before.contains(name)) changed.insert(name);
-  }
-  const auto run = services_.queries.BeginUnlisted(settings().warehouse());
-  const auto unreported = state_.unreported_version();
-  const absl::Cleanup report_none = [&] { state_.unreported_version() = unreported; };
-  std::optional<std::string> followed;
-  Complete(run, [&] {
-    // Its names must mean what they meant when it was opened.
-    sql::StatementContext context = state_.Context(run);
-    for (auto& [name, value] : context.settings) value = change.before.contains(name) ? change.before.at(name) : value;
-    context.settings.insert_range(
-        change.before | std::views::filter([&](const auto& setting) { return !change.after.contains(setting.first); }));
-    context.as_of = AsCount(change.before.at("as_of"));
-    try {
-      followed = services_.engine.FindSettingRead(query, parameters, std::move(context), changed);
-    } catch (const Error& error) {
-      if (!MissesItsTables(error)) throw;
-      // Its tables have changed since, so only the settings that queries seldom read are taken to be unread.
-      const auto likely = std::ranges::find_if(
-          changed, [](const std::string& name) { return name == sql::kTimeZoneSetting || name.contains('.'); });
-      if (likely != changed.end()) followed = *likely;
-    }
-  });
-  if (!followed) return;
-  throw Error(
-      sqlstate::kNotSupported,
-      "this cursor's rows depend on {}, which has changed since it was opened; set that first, or open it again",
-      sql::WithCapitals(*followed));
+std::unique_ptr<pgwire::OwnStatement> Session::RecordOwn(const sql::Statement& statement) {
+  return std::make_unique<RecordedStatement>(NewRun(statement.text));
 }
 
 std::optional<Duration> Session::idle_limit() const {
@@ -353,7 +336,11 @@ void Session::Fail(const Error& error) {
   if (in_block) transaction().set_status(TransactionStatus::kFailed);
 }
 
-Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
+Outcome Session::Run(const sql::Query& query, const Call& call) {
+  sql::SettingsWatch watch;
+  auto rows = StartQuery(query, call);
+  return {.tag = "SELECT", .rows = std::move(rows), .followed = watch.followed};
+}
 
 Outcome Session::Run(const sql::CopyOut& copy, const Call& call) {
   // A repeat would otherwise stop at the files of its first try.
@@ -367,10 +354,11 @@ Outcome Session::Run(const sql::DeclareCursor& declare, const Call& call) {
   const bool is_held = sql::IsWithHold(call.statement);
   if (transaction().is_implicit() && !is_held)
     throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR needs BEGIN first");
+  sql::SettingsWatch watch;
   auto cursor = StartQuery(declare.query, call);
   // No version that it could pin has the transaction's own files, and they may go as soon as that ends.
   if (is_held && state_.work() && state_.work()->HasNewFilesIn(cursor->TablesRead())) cursor->Materialize();
-  return {"DECLARE CURSOR", std::move(cursor)};
+  return {.tag = "DECLARE CURSOR", .rows = std::move(cursor), .followed = watch.followed};
 }
 
 Outcome Session::Run(const sql::Explain& explain, const Call& call) {

@@ -32,8 +32,7 @@ class Session : public pgwire::Session {
   pgwire::Outcome Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) override;
   bool TakeSnapshot() override;
   sql::SettingValues CopySettings() const override { return settings().all(); }
-  void RefuseIfRowsFollow(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
-                          const pgwire::SettingsChange& change) override;
+  std::unique_ptr<pgwire::OwnStatement> RecordOwn(const sql::Statement& statement) override;
   pgwire::Claim ClaimFor(std::string_view text) override;
   void NoteWaitForThread(Duration wait, pgwire::Pass pass) override;
   void EndBlock() override { transaction().set_status(pgwire::TransactionStatus::kIdle); }

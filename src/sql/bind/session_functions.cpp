@@ -13,11 +13,11 @@
 #include "base/text.h"
 #include "catalog/names.h"
 #include "embedded/instance.h"
-#include "sql/bind/settings_read.h"
 #include "sql/bind/signal_calls.h"
 #include "sql/bind/source_columns.h"
 #include "sql/bind/source_recorder.h"
 #include "sql/dialect/old_views.h"
+#include "sql/followed_settings.h"
 #include "sql/logical/statement_state.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
@@ -57,7 +57,7 @@ Bound Setting(Input& input) {
     return duckdb::ExpressionExecutor::EvaluateScalar(input.context, *input.children[place]);
   };
   const std::string name = Lowercase(argument(0).ToString());
-  SettingsRead::Note(name);
+  SettingsWatch::Note({.names = {name}});
   const StatementContext& session = StatementState::Find(input.context)->context;
   if (name == kTimeZoneSetting) return Constant(input.context.GetClientProperties().time_zone);
   if (const auto found = session.Setting(name)) return Constant(*found);

@@ -16,9 +16,9 @@
 #include "pgtypes/oids.h"
 #include "pgtypes/open_number.h"
 #include "pgtypes/types.h"
-#include "sql/bind/settings_read.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/dialect/text_lengths.h"
+#include "sql/followed_settings.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/oid_columns.h"
 #include "sql/setting_names.h"
@@ -331,7 +331,7 @@ duckdb::unique_ptr<duckdb::FunctionData> Bind(ClientContext&, duckdb::TableFunct
   const auto listing = std::ranges::find(Listings(), input.inputs.at(0).ToString(), &Listing::name);
   if (listing == Listings().end())
     embedded::ThrowThroughDuckDb(Error(sqlstate::kInvalidParameter, "there is no such listing"));
-  if (listing->name == "settings") SettingsRead::NoteAll();
+  if (listing->name == "settings") SettingsWatch::Note({.lists_all = true});
   const LogicalType row = embedded::ParseType(listing->type);
   for (const auto& [name, type] : duckdb::StructType::GetChildTypes(row)) {
     names.push_back(name);

@@ -19,7 +19,9 @@
 #include "sql/bind/dialect_scope.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/syntax.h"
+#include "sql/followed_settings.h"
 #include "sql/parse/trees.h"
+#include "sql/run/zone_use.h"
 
 namespace varve::sql {
 namespace {
@@ -145,6 +147,7 @@ ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condit
   if (!MakeSelfContained(term, constants, clock)) return nullptr;
   ExpressionPtr bound = constants.Bind(term);
   stability.NoteExpression(*bound);
+  SettingsWatch::Note({.converts_by_zone = stability.reads_today || ConvertsByZone(*bound)});
   return bound;
 }
 
@@ -211,6 +214,7 @@ ConditionForm ConditionForms::Find(Workspace& workspace, const ReuseKey& setting
   try {
     if (!known) known = Make(workspace, settings, key, condition, use, parameters);
     workspace.state().stability.reads_today |= known->today.has_value();
+    SettingsWatch::Note(known->followed);
     if (!known->lacks_clock) return known->form;
     workspace.state().stability.stable = false;
     workspace.state().stability.other_input = "now()";
@@ -231,6 +235,7 @@ std::shared_ptr<const ConditionForms::Known> ConditionForms::Make(Workspace& wor
                                                                   const ParameterValues& parameters) {
   Stability& stability = workspace.state().stability;
   const OwnInputs own(stability);
+  SettingsWatch watch;
   const auto simplify = [&](ExpressionPtr bound) {
     return bound ? Simplify(workspace.connection(), std::move(bound), IsEquality(condition, use)) : nullptr;
   };
@@ -252,7 +257,8 @@ std::shared_ptr<const ConditionForms::Known> ConditionForms::Make(Workspace& wor
   if (!settings.CoversAllInputs()) return std::make_shared<Known>(ConditionForm(form.release()), lacks_clock);
   const std::optional<int32_t> today = stability.reads_today ? std::optional(workspace.Today()) : std::nullopt;
   const memory::WorkingFor shared(memory::kNobody);
-  auto known = std::make_shared<Known>(ConditionForm(form ? form->Copy().release() : nullptr), lacks_clock, today);
+  auto known = std::make_shared<Known>(ConditionForm(form ? form->Copy().release() : nullptr), lacks_clock, today,
+                                       watch.followed);
   known_.Insert(key, known, (lacks_clock ? kBytesPerFormWithClock : kBytesPerForm) + 3 * key.size());
   return known;
 }

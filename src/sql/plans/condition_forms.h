@@ -7,6 +7,7 @@
 
 #include "base/bounded_map.h"
 #include "sql/bind/bound_query.h"
+#include "sql/followed_settings.h"
 #include "sql/logical/open_conditions.h"
 #include "sql/reuse/reuse_key.h"
 #include "sql/run/workspace.h"
@@ -33,6 +34,7 @@ class ConditionForms {
     ConditionForm form;
     bool lacks_clock = false;      // Then it has a column in the place of now(), and is not yet simplified.
     std::optional<int32_t> today;  // It holds only on this day, if it read the date.
+    FollowedSettings followed;
   };
 
   std::shared_ptr<const Known> Make(Workspace& workspace, const ReuseKey& settings, const std::string& key,

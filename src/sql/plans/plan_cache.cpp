@@ -11,6 +11,7 @@
 #include "base/memory/nursery.h"
 #include "base/metrics.h"
 #include "embedded/instance.h"
+#include "sql/followed_settings.h"
 #include "sql/logical/statement_short_cuts.h"
 #include "sql/parse/trees.h"
 #include "sql/plans/carried_conditions.h"
@@ -71,6 +72,7 @@ struct PlanCache::Entry {
   std::optional<KeptPlan> plan;
   ConditionSet misfits;
   Instant made = Now();
+  FollowedSettings followed;
 };
 
 // For one statement.
@@ -127,6 +129,7 @@ class PlanCache::Planner {
     if (std::ranges::contains(forms, nullptr)) return std::nullopt;
     const memory::ShortLived parts_of_plan;
     std::optional<BoundQuery> query = entry.plan->CopyFor(workspace_);
+    if (query) SettingsWatch::Note(entry.followed);
     if (query) FillConditions(workspace_.connection(), query->plan, entry.plan->uses(), forms);
     return query;
   }
@@ -139,6 +142,7 @@ class PlanCache::Planner {
       state.context.snapshot = own;
     };
     const OwnInputs own(state.stability);
+    SettingsWatch watch;
     state.stability.stable = is_stable_;
     const absl::Cleanup note = [&] { is_stable_ = state.stability.stable; };
     workspace_.ForgetBinding();
@@ -156,7 +160,7 @@ class PlanCache::Planner {
     const bool is_open = !opener.uses().empty();
     if (is_open && NeedsConstantsToOrderJoins(*query.plan)) return {.misfits = ConditionSet().set()};
     if (is_open) CarryOverJoins(*query.plan, ShortCutsOf(workspace_.connection()));
-    Entry entry;
+    Entry entry{.followed = watch.followed};
     is_typical_ &= snapshot->reads().has_value();
     if (is_typical_ && settings_.CoversAllInputs()) {
       entry.plan = KeptPlan::Of(workspace_, query, *snapshot->reads(), opener.uses());

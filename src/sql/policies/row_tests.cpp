@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "catalog/access/policies.h"
 #include "catalog/access/policy_use.h"
+#include "sql/followed_settings.h"
 #include "sql/keys/contents.h"
 #include "sql/logical/clock.h"
 #include "sql/policies/condition_zone.h"
@@ -97,6 +98,7 @@ struct RowTests::Kept {
   std::shared_ptr<const RowTest> test;
   TableReads reads;
   std::optional<std::vector<int32_t>> today;
+  FollowedSettings followed;
 };
 
 RowTests::RowTests(size_t capacity_bytes)
@@ -146,6 +148,7 @@ std::shared_ptr<const RowTest> RowTests::Find(Workspace& asker, const RowQuestio
     return test = Make(asker, question, key);
   }
   NoteTablesRead(state, {std::from_range, kept->reads.TablesAt(snapshot->version())});
+  SettingsWatch::Note(kept->followed);
   return test = kept->test;
 }
 
@@ -170,6 +173,7 @@ std::shared_ptr<const RowTest> RowTests::Make(Workspace& asker, const RowQuestio
   Workspace workspace(asker.database(), ContextForPolicies(outer.context, snapshot));
   const StatementState& own = workspace.state();
   const ReuseKey inputs(own, "");
+  SettingsWatch watch;
   const std::string database_zone = catalog::DatabaseZoneOf(*snapshot->behind()->users());
   const std::string resolved = Resolve(workspace, question, database_zone);
   NoteTablesRead(outer, own.tables_read);
@@ -188,6 +192,10 @@ std::shared_ptr<const RowTest> RowTests::Make(Workspace& asker, const RowQuestio
     }
   }
 
+  // A condition has the zone of its author, whatever its reader's is.
+  watch.followed.converts_by_zone = false;
+  watch.followed.names.erase(kTimeZoneSetting);
+
   // Nothing bounds what is allocated for nobody. So a large test is the statement's own, and is not kept.
   const bool is_small =
       std::cmp_less(kBytesPerSerializedByte * resolved.size(), memory::totals.limit / kLargeTestsInMemory);
@@ -201,7 +209,7 @@ std::shared_ptr<const RowTest> RowTests::Make(Workspace& asker, const RowQuestio
              is_small && reads && inputs.CoversAllInputs() && !snapshot->has_given_system_rows) {
     const auto today =
         own.stability.reads_today ? std::optional(TodayFor(workspace, question, database_zone)) : std::nullopt;
-    kept_.Insert(key, std::make_shared<Kept>(test, *reads, today),
+    kept_.Insert(key, std::make_shared<Kept>(test, *reads, today, watch.followed),
                  kBytesPerTest + reads->bytes() + kBytesPerSerializedByte * resolved.size());
   }
   return test;

@@ -13,6 +13,7 @@
 #include "base/bounded_map.h"
 #include "sql/cursor.h"
 #include "sql/derived/derived_rights.h"
+#include "sql/followed_settings.h"
 #include "sql/reuse/first_sights.h"
 #include "sql/reuse/table_reads.h"
 #include "sql/statement.h"
@@ -29,6 +30,7 @@ struct KeptResult {
   std::optional<std::string> rows;  // As a batch; empty if they were too many, so that nobody waits for them again.
   ScanCounters scanned;
   LookedUpColumns looked_up;  // By the derived files that gave its rows their order.
+  FollowedSettings followed;
 };
 
 // Whole results, and the executions that are about to give one. Thread-safe.

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "sql/derived/derived_use.h"
+#include "sql/followed_settings.h"
 #include "sql/keys/contents.h"
 #include "sql/run/query_cursor.h"
 #include "sql/savings.h"
@@ -43,6 +44,7 @@ std::unique_ptr<Cursor> Replay(std::unique_ptr<Workspace> workspace, std::shared
   reused.Add();
   Savings::Note(Saving::kKeptResult);
   NoteTaken("kept_results");
+  SettingsWatch::Note(result->followed);
   StatementState& state = workspace->state();
   state.tables_read.insert_range(result->reads.TablesAt(state.context.snapshot->version()));
   if (state.context.count_reused) state.context.count_reused(result->scanned);
@@ -139,6 +141,7 @@ std::unique_ptr<Cursor> Reuse::Answer(const ReuseKey& key, std::unique_ptr<Works
                                     today, content_of, *state.context.cancel);
   if (kept) return Replay(std::move(workspace), std::move(kept));
 
+  SettingsWatch settings;
   const Watchers watchers = Watch(*workspace);
   if (!lead) watchers.snapshot->StopRecording();
   const std::optional<TableReads>& reads = watchers.snapshot->reads();
@@ -158,7 +161,7 @@ std::unique_ptr<Cursor> Reuse::Answer(const ReuseKey& key, std::unique_ptr<Works
     lead->Keep(std::make_shared<KeptResult>(
         state.context.snapshot->version(), *reads, state.stability.reads_today ? std::optional(today()) : std::nullopt,
         execution->names(), execution->types(), std::move(rows), watchers.exchange->scanned(),
-        derived ? derived->looked_up() : LookedUpColumns()));
+        derived ? derived->looked_up() : LookedUpColumns(), settings.followed));
   });
   const Execution& described = *execution;
   return MakeCursor(std::move(workspace), described.names(), described.types(),

@@ -11,6 +11,7 @@
 #include "sql/copies/swap_files.h"
 #include "sql/derived/derived_use.h"
 #include "sql/dialect/times/midnights.h"
+#include "sql/followed_settings.h"
 #include "sql/keys/contents.h"
 #include "sql/keys/key_sets.h"
 #include "sql/keys/open_ends.h"
@@ -31,6 +32,7 @@
 #include "sql/run/rewrites.h"
 #include "sql/run/run_probes.h"
 #include "sql/run/shared_rows.h"
+#include "sql/run/zone_use.h"
 #include "sql/split/early_look_ups.h"
 #include "sql/split/result_reader.h"
 #include "sql/split/splitter.h"
@@ -93,6 +95,8 @@ bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
 
 void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   query.is_optimized = true;
+  if (SettingsWatch::IsOn())
+    SettingsWatch::Note({.converts_by_zone = workspace.state().stability.reads_today || ConvertsByZone(*query.plan)});
   UnnestInPlace(query.plan);  // This is no short cut, since it decides the order of an array's elements.
   if (!IsOptimizerOn(workspace.state().context.settings)) return;
   const ShortCuts short_cuts = ShortCutsOf(workspace.connection());

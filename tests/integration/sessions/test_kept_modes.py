@@ -86,7 +86,14 @@ def test_a_portal_sees_no_write_that_follows_its_bind(cluster, db, begin, name, 
     ("value", "change"),
     [
         ("sold_at::date", ZONE),
-        ("sold_at", "SET LOCAL TimeZone = 'Asia/Tokyo'"),
+        ("sold_at::text", "SET LOCAL TimeZone = 'Asia/Tokyo'"),
+        ("sold_at + interval '100 days'", ZONE),
+        ("date_trunc('day', sold_at)", ZONE),
+        ("extract(hour FROM sold_at)", ZONE),
+        ("to_char(sold_at, 'HH24')", ZONE),
+        ("sold_at > date '2026-01-01'", ZONE),
+        ("localtimestamp", ZONE),
+        ("(SELECT max(d) FROM (SELECT sold_at::date AS d FROM t UNION ALL SELECT NULL) s)", ZONE),
         ("current_date", ZONE),
         ("current_setting('TimeZone')", ZONE),
         ("current_setting('app.tenant', true), now()", "SET app.tenant = 'a'"),
@@ -110,6 +117,13 @@ def test_a_cursor_gives_no_rows_by_a_setting_that_has_changed(db, value, change,
     [
         ("n", f"{ZONE}; SET app.tenant = 'a'; SET search_path = elsewhere"),
         ("sold_at::date, now()", "SET statement_timeout = '1min'; SET application_name = other; SET app.tenant = 'a'"),
+        ("*", ZONE),
+        ("*", "SET LOCAL TimeZone = 'Asia/Tokyo'; COMMIT"),
+        ("sold_at < now() - interval '1 hour', sold_at > '2026-01-01', now() - sold_at", ZONE),
+        ("sold_at AT TIME ZONE 'Asia/Tokyo'", ZONE),
+        ("(SELECT max(n) FROM (SELECT n, sold_at::date FROM t) s)", ZONE),
+        ("sold_at::date", "SET TimeZone = 'Etc/UTC'"),
+        ("sold_at::date", "DROP TABLE t; SET LOCAL app.progress = 1"),
         ("sold_at::date", f"{ZONE}; RESET TimeZone"),
         ("sold_at::date", f"SAVEPOINT a; {ZONE}; ROLLBACK TO a"),
         ("sold_at::date", f"COMMIT; {ZONE}"),
@@ -120,14 +134,45 @@ def test_a_cursor_goes_on_after_a_change_that_cannot_matter(db, value, change):
     assert len(answer(db, "FETCH ALL FROM c")) == 3
 
 
-def test_a_portal_that_is_read_in_parts_gives_no_rows_by_an_old_zone(cluster, db):
+def test_a_cursor_follows_the_zone_though_its_table_was_replaced(cluster, db):
+    db.execute("BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR SELECT sold_at::date FROM t")
+    cluster.sql("CREATE OR REPLACE TABLE t AS SELECT sold_at::date AS sold_at FROM t")
+    db.execute(ZONE)
+    assert sqlstate(db, "FETCH c") == "0A000"
+
+
+def test_a_cursor_follows_only_the_settings_that_its_policy_reads_and_outlasts_a_revocation(cluster, db):
+    db.execute("""CREATE TABLE guarded AS FROM t; CREATE USER u PASSWORD 'p'; GRANT READ ON guarded TO u;
+                  CREATE POLICY p ON guarded USING (current_setting('app.tenant') = 'a' AND year(sold_at) > 2020);
+                  ALTER TABLE guarded ENABLE ROW LEVEL SECURITY""")
+    opening = "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR SELECT n FROM guarded ORDER BY n"
+    with cluster.connect(user="u", password="p", options="-c app.tenant=a") as reader:
+        for _ in range(3):  # The later ones find what the first has left in the caches.
+            reader.execute(f"{opening}; SET LOCAL app.tenant = 'b'")
+            assert sqlstate(reader, "FETCH c") == "0A000"
+            reader.execute("ROLLBACK")
+        reader.execute(opening)
+        db.execute("REVOKE READ ON guarded FROM u")
+        for n in range(3):
+            reader.execute(f"SET LOCAL app.progress = {n}; {ZONE}")
+            assert answer(reader, "FETCH c") == [(n,)]
+
+
+@pytest.mark.parametrize("reuse", ["on", "off"])
+@pytest.mark.parametrize(
+    "text",
+    ["SELECT sold_at::date FROM t WHERE n >= 0", "SELECT date '2026-01-01' FROM t WHERE sold_at > date '2025-01-01'"],
+)
+def test_a_portal_that_is_read_in_parts_gives_no_rows_by_an_old_zone(cluster, db, reuse, text):
     one_row = message(b"E", b"c\0" + (1).to_bytes(4))
     with contextlib.closing(Wire(cluster.connect(sslmode="disable"))) as wire:
-        wire.say(query("BEGIN"))
-        opening = [parse("SELECT sold_at::date FROM t"), bind(portal="c"), one_row, SYNC]
-        assert wire.say(*opening) == "1 2 D(2026-01-01) s Z"
-        wire.say(query(ZONE))
-        assert wire.say(one_row, SYNC) == "E(0A000) Z"
+        wire.say(query(f"SET result_reuse = {reuse}"))
+        for _ in range(3):  # The later ones have a kept plan or result.
+            wire.say(query("BEGIN"))
+            assert wire.say(parse(text), bind(portal="c"), one_row, SYNC) == "1 2 D(2026-01-01) s Z"
+            wire.say(query(ZONE))
+            assert wire.say(one_row, SYNC) == "E(0A000) Z"
+            wire.say(query("ROLLBACK"))
 
 
 def test_psycopg_closes_a_named_cursor_that_it_has_not_used(db):
