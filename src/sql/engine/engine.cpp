@@ -23,7 +23,6 @@
 #include "sql/bind/bound_query.h"
 #include "sql/bind/dialect_scope.h"
 #include "sql/bind/exported_numbers.h"
-#include "sql/bind/settings_read.h"
 #include "sql/bind/signal_calls.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/view_sources.h"
@@ -431,21 +430,6 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     QueryNeeds needs = FindNeeds(*bound.binder, std::move(bound.plan));
     needs.is_materializable = is_materializable;
     return needs;
-  });
-}
-
-std::optional<std::string> Engine::FindSettingRead(const Query& query, std::span<const pgtypes::Parameter> parameters,
-                                                   StatementContext context, const std::set<std::string>& names) {
-  const ParsedQuery& parsed = *AsMeant(query, context);
-  const auto workspace = state_->Open(std::move(context), parsed);
-  return workspace->Run([&] {
-    SettingsRead read;
-    DefinePivotTypes(*workspace, parsed);
-    auto [signature, values, texts] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
-    const auto typed = TreeOf(parsed)->Copy();
-    if (!texts.empty()) dialect::TypeTextParameters(*typed, texts);
-    const BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *typed, std::move(values), signature);
-    return read.FindAmong(names, workspace->connection(), bound);
   });
 }
 

@@ -47,10 +47,6 @@ class Engine {
 
   // Binds the query, and tells what it asks of its tables.
   QueryNeeds NeedsOf(const Query& query, std::span<const pgtypes::Parameter> parameters, StatementContext context);
-  // Binds the query, and gives one of these settings on which its rows may depend, if there is any. The settings that
-  // only decide what its names and its text mean do not count.
-  std::optional<std::string> FindSettingRead(const Query& query, std::span<const pgtypes::Parameter> parameters,
-                                             StatementContext context, const std::set<std::string>& names);
   // Like Execute, with the probe's text and inputs.
   std::unique_ptr<Cursor> Execute(const Probe& query, StatementContext context);
 

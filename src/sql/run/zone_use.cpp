@@ -12,6 +12,7 @@
 #include "sql/bind/fixed_literals.h"
 #include "sql/logical/clock.h"
 #include "sql/logical/expression_parts.h"
+#include "sql/logical/open_conditions.h"
 
 namespace varve::sql {
 namespace {
@@ -53,6 +54,7 @@ bool ConvertsItself(const Expression& part) {
   }
   const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&part);
   if (call == nullptr || IsCallOf(part, kCallsWithoutZone)) return false;
+  if (AsOpenUse(part)) return false;  // The condition that takes its place is judged by itself.
   const auto& arguments = call->children;
   if (arguments.size() < 2 && IsClockFunction(call->function.name)) return true;
   if (arguments.size() == 2 && IsCallOf(part, std::array{"timezone"})) return false;  // It names its zone.

@@ -93,6 +93,7 @@ def test_a_portal_sees_no_write_that_follows_its_bind(cluster, db, begin, name, 
         ("to_char(sold_at, 'HH24')", ZONE),
         ("sold_at > date '2026-01-01'", ZONE),
         ("localtimestamp", ZONE),
+        ("(SELECT count(*) FROM t WHERE sold_at < now()::date)", ZONE),
         ("(SELECT max(d) FROM (SELECT sold_at::date AS d FROM t UNION ALL SELECT NULL) s)", ZONE),
         ("current_date", ZONE),
         ("current_setting('TimeZone')", ZONE),
@@ -118,6 +119,7 @@ def test_a_cursor_gives_no_rows_by_a_setting_that_has_changed(db, value, change,
         ("n", f"{ZONE}; SET app.tenant = 'a'; SET search_path = elsewhere"),
         ("sold_at::date, now()", "SET statement_timeout = '1min'; SET application_name = other; SET app.tenant = 'a'"),
         ("*", ZONE),
+        ("(SELECT count(*) FROM t WHERE sold_at < now())", ZONE),
         ("*", "SET LOCAL TimeZone = 'Asia/Tokyo'; COMMIT"),
         ("sold_at < now() - interval '1 hour', sold_at > '2026-01-01', now() - sold_at", ZONE),
         ("sold_at AT TIME ZONE 'Asia/Tokyo'", ZONE),
@@ -132,6 +134,12 @@ def test_a_cursor_gives_no_rows_by_a_setting_that_has_changed(db, value, change,
 def test_a_cursor_goes_on_after_a_change_that_cannot_matter(db, value, change):
     db.execute(f"BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT {value} FROM t; {change}")
     assert len(answer(db, "FETCH ALL FROM c")) == 3
+
+
+def test_a_cursor_follows_the_zone_that_its_query_leaves_unnamed(db):
+    db.execute("SET dialect = postgres")
+    db.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT timezone(sold_at) FROM t; {ZONE}")
+    assert sqlstate(db, "FETCH c") == "0A000"
 
 
 def test_a_cursor_follows_the_zone_though_its_table_was_replaced(cluster, db):

@@ -9,7 +9,7 @@ CLUSTER_OPTIONS = {"workers": 1}
 
 
 def recorded(cluster, tag, statements):
-    with cluster.connect(options=f"-c query_tag={tag}") as db:
+    with contextlib.closing(cluster.connect(options=f"-c query_tag={tag}")) as db:
         for statement in statements:
             with contextlib.suppress(psycopg.Error):
                 db.execute(statement)

@@ -8,6 +8,7 @@
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/times/midnights.h"
 #include "sql/dialect/times/parts.h"
+#include "sql/followed_settings.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -60,6 +61,7 @@ Bound ResolveAtZone(ClientContext& connection, Arguments& arguments) {
   Bound& time = arguments.back();
   if (IsDateOrText(time)) time = BindCast(connection, std::move(time), LogicalType::TIMESTAMP_TZ);
   if (arguments.size() == 2) return AtZone(connection, arguments[0], std::move(time));
+  SettingsWatch::Note({.converts_by_zone = true});
   return AtZone(connection, BindConstant(connection.GetClientProperties().time_zone), std::move(time));
 }
 
