@@ -49,15 +49,16 @@ std::optional<std::string> WithoutConfiguredSecret(std::string_view text, const 
   }
   if (!has_secret) return std::nullopt;
   std::string kept;
-  const char* uncopied = text.data();
+  size_t copied = 0;
   for (size_t i = 0; i < tokens.size(); ++i) {
     if ((tokens[i].kind != Kind::kString && tokens[i].kind != Kind::kNumber) || names.contains(i)) continue;
     if (i > 0 && tokens[i - 1].text == "$") continue;
     const std::string_view constant = absl::StripTrailingAsciiWhitespace(tokens[i].text);
-    kept.append(uncopied, constant.data()).append("'***'");
-    uncopied = constant.data() + constant.size();
+    const auto begin = static_cast<size_t>(constant.data() - text.data());
+    kept.append(text.substr(copied, begin - copied)).append("'***'");
+    copied = begin + constant.size();
   }
-  return kept.append(uncopied, text.data() + text.size());
+  return kept.append(text.substr(copied));
 }
 
 std::string WithoutRows(std::string_view text) {
