@@ -26,9 +26,9 @@ that had been deleted meanwhile. No query showed them, but the store had them un
 |---|---|
 | Empty old revisions in place of deleting them | A coordinator would leave 260,000 keys a month, which each long read must list |
 | Encrypt each segment, and destroy its key at a deletion | It needs nothing new of the store, but keys need a protocol of their own |
-| **One object for each segment, replaced with `If-Match`** | A late write names a content that is gone, and fails. Revisions and their sweep go, and a save costs two requests. It won |
+| **One object for each segment, replaced with `If-Match`** | A late write names a content that is gone, and fails. Revisions and their sweep go, and a save costs two requests. It won at first, and [was taken out again](query-history-index.md#without-if-match) |
 
-The first two were only reasoned. S3 and MinIO have such writes, and a coordinator tries them before its first save. The same reading found that a save which
+The first two were only reasoned. S3 and MinIO have such writes, and a coordinator tried them before its first save. The same reading found that a save which
 failed was passed over in silence, so that a deletion missed those statements. It now fails the read or the deletion.
 
 That left a coordinator that has dropped out, a wrong date and lost objects, which [the index of the history](query-history-index.md) deals with.

@@ -39,23 +39,29 @@ def run_tiles(cluster: Cluster) -> None:
                 db.execute(TILE.format(*(draw.randrange(400) for _ in range(5))), prepare=False)
 
 
+def keys_under(cluster: Cluster, prefix: str) -> list[str]:
+    listing = stand_in_request(cluster, "GET", "/varve", parameters={"list-type": "2", "prefix": prefix})
+    return [key.text or "" for key in ElementTree.fromstring(listing).findall(".//{*}Key")]
+
+
 def multiply(cluster: Cluster, rows: int) -> int:
     """Gives the bytes of the copies."""
     [(real,)] = cluster.sql("SELECT count(*) FROM sys.query_history")
-    listing = stand_in_request(cluster, "GET", "/varve", parameters={"list-type": "2", "prefix": f"{FOLDER}0"})
-    keys = [key.text for key in ElementTree.fromstring(listing).findall(".//{*}Key")]
-    segments = [stand_in_request(cluster, "GET", f"/varve/{key}") for key in keys]
+    cluster.stop_node("coordinator-0")  # A save would replace segments, and sweep the copies.
+    segments = [stand_in_request(cluster, "GET", f"/varve/{key}") for key in keys_under(cluster, FOLDER)]
 
     def copy(number: int) -> None:
         hour = int(time.time() // 3600) - 2 - number % HOURS
         for place, segment in enumerate(segments):
-            stand_in_request(cluster, "PUT", f"/varve/{FOLDER}{hour:08}/{number:016x}-{place:06}", body=segment)
+            key = f"{FOLDER}{hour:08}/{number:016x}-{place:06}/{1:020}"
+            stand_in_request(cluster, "PUT", f"/varve/{key}", body=segment)
 
     copies = range(rows // real)
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(copy, copies))
     # An index that cannot be read is made anew from a listing, which takes in the copies.
-    stand_in_request(cluster, "PUT", "/varve/db/meta/history-index", body=b"outdated")
+    stand_in_request(cluster, "PUT", f"/varve/{keys_under(cluster, 'db/meta/history-index/0')[-1]}", body=b"outdated")
+    cluster.start_node("coordinator-0")
     return len(copies) * sum(map(len, segments))
 
 
@@ -66,9 +72,10 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
     figures: dict[str, list[str]] = {name: [] for name in STATEMENTS}
-    with Cluster(options.dir, workers=1, store_latency_ms=27).up() as cluster, cluster.connect() as db:
+    with Cluster(options.dir, workers=1, store_latency_ms=27).up() as cluster:
         run_tiles(cluster)
         print(f"The copies take {multiply(cluster, int(options.rows)) >> 20} MB", flush=True)
+        db = cluster.connect()
         for _ in range(options.rounds):
             db.execute("SELECT 'secret'")
             for name, statement in STATEMENTS.items():

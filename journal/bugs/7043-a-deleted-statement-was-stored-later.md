@@ -5,7 +5,8 @@
   after the `DELETE` had returned.
 - **Cause:** the deletion saw only stored segments, and a deleted revision's key could be created again.
 - **Fix:** a deletion needs the same confirmations as a read. It then [excludes every other
-  writer](../query-history-index.md#who-may-write), and rewrites the segments that a late write could reach.
+  writer](../query-history-index.md#who-may-write), and sweeps what the index does not name. A writer plugs
+  the key of a failed write. A late write of a process that is gone is never shown, and goes with the next sweep.
 - **Rejected:** waiting for every open lease, which would close the history for ten minutes after each restart from a
   crash.
 - **Cost:** a coordinator that has missed a deletion drops all its unsaved statements. The checker in

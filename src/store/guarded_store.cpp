@@ -1,7 +1,6 @@
 #include "store/guarded_store.h"
 
 #include "base/time.h"
-#include "store/replacing_store.h"
 #include "store/write_guard.h"
 
 namespace varve::store {
@@ -9,7 +8,7 @@ namespace {
 
 constexpr Duration kCheckHoldsFor = 1s;
 
-class GuardedStore final : public ObjectStore, public ReplacingStore {
+class GuardedStore final : public ObjectStore {
  public:
   GuardedStore(std::shared_ptr<ObjectStore> store, std::function<void()> check)
       : store_(std::move(store)), check_(std::move(check)) {}
@@ -17,7 +16,6 @@ class GuardedStore final : public ObjectStore, public ReplacingStore {
   std::string Url() const override { return store_->Url(); }
   std::optional<std::string> Get(const std::string& key) override { return store_->Get(key); }
   DatedObject GetDated(const std::string& key) override { return store_->GetDated(key); }
-  TaggedObject GetTagged(const std::string& key) override { return replacing().GetTagged(key); }
   std::string GetRange(const std::string& key, ByteRange range) override { return store_->GetRange(key, range); }
   std::optional<std::string> GetListedRange(const ObjectInfo& object, ByteRange range) override {
     return store_->GetListedRange(object, range);
@@ -44,10 +42,6 @@ class GuardedStore final : public ObjectStore, public ReplacingStore {
     const WriteGuard guard = Check();
     return store_->CreateFile(key, file, always_in_parts, open);
   }
-  bool Replace(const std::string& key, std::string_view bytes, const std::string& etag) override {
-    const WriteGuard guard = Check();
-    return replacing().Replace(key, bytes, etag);
-  }
   void Abort(const std::string& key, const std::string& upload) override {
     const WriteGuard guard = Check();
     store_->Abort(key, upload);
@@ -62,8 +56,6 @@ class GuardedStore final : public ObjectStore, public ReplacingStore {
   }
 
  private:
-  ReplacingStore& replacing() const { return dynamic_cast<ReplacingStore&>(*store_); }
-
   WriteGuard Check() const {
     check_();
     return WriteGuard([this, checked = Now()]() mutable {

@@ -8,8 +8,7 @@
 namespace varve::store {
 
 // Gives the same store, but each write and each deletion first calls `check`, and ends with what that throws. A call
-// that has been held up, by retries or by a pause, checks again before it sends more. The result is a ReplacingStore,
-// whose calls need `store` to be one.
+// that has been held up, by retries or by a pause, checks again before it sends more.
 std::shared_ptr<ObjectStore> Guarded(std::shared_ptr<ObjectStore> store, std::function<void()> check);
 
 }  // namespace varve::store

@@ -9,7 +9,6 @@
 #include "store/keys_left.h"
 #include "store/multipart_upload.h"
 #include "store/outage.h"
-#include "store/replacing_store.h"
 #include "store/s3_caller.h"
 #include "store/s3_text.h"
 #include "store/upload_room.h"
@@ -23,7 +22,7 @@ constexpr int kMostHalvings = 64;
 constexpr size_t kMaxEmptyPages = 10'000;
 constexpr std::string_view kBeyondEnd = "InvalidRange";
 
-class S3Client : public ObjectStore, public ReplacingStore {
+class S3Client : public ObjectStore {
  public:
   explicit S3Client(const S3Options& options)
       : caller_(options),
@@ -92,18 +91,6 @@ class S3Client : public ObjectStore, public ReplacingStore {
     const HttpRequest request{.method = "PUT", .target = PathOf(key), .headers = {kOnlyIfAbsent}, .body = bytes};
     const bool created = caller_.TryOnce({.request = request, .is_conditional = true});
     return created ? CreateOutcome::kCreated : CreateOutcome::kUnsure;
-  }
-
-  TaggedObject GetTagged(const std::string& key) override {
-    S3Reply reply = caller_.Call({.request = {.target = PathOf(key)}, .tolerated = "NoSuchKey"});
-    if (!reply.succeeded) return {};
-    if (reply.http.etag.empty()) throw Error(sqlstate::kIoError, "the object store gives no ETag for {}", key);
-    return {std::move(reply.http.body), std::move(reply.http.etag)};
-  }
-
-  bool Replace(const std::string& key, std::string_view bytes, const std::string& etag) override {
-    const HttpRequest request{.method = "PUT", .target = PathOf(key), .headers = {"If-Match: " + etag}, .body = bytes};
-    return caller_.TryOnce({.request = request, .tolerated = "NoSuchKey", .is_conditional = true});
   }
 
   bool CreateFile(const std::string& key, const std::filesystem::path& path, bool always_in_parts,

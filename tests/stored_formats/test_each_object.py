@@ -76,7 +76,7 @@ def database(cluster, make_cluster, request):
 def test_each_object_of_a_store(database, harm):
     database.cluster.down()
     whole = database.bucket.contents("db/")
-    lasting = {key for key in whole if "/meta/replicas/" not in key and key != "db/meta/history-index"}
+    lasting = {key for key in whole if "/meta/replicas/" not in key and "/meta/history-index/" not in key}
     for key, content in whole.items():
         database.replace("db/", whole | {key: HARMS[harm](content)})
         assert_named(key, database.start())

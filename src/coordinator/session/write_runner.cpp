@@ -307,7 +307,7 @@ uint64_t WriteRunner::DeleteHistory(const sql::DeleteHistory& removal, const Cal
   sql::StatementContext context = state_.Context(call.run);
   catalog::Rights(context.snapshot->users(), state_.user()).RequireAdmin("delete from the query history");
   if (services_.archive.is_on())
-    services_.archive.PrepareDeletion(services_.cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kFail));
+    services_.archive.SweepAfter(services_.cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kFail));
   const auto statements = services_.engine.Execute(removal.statements, call.parameters, std::move(context));
   return DeleteFromArchive(services_.archive, services_.cluster, *statements);
 }

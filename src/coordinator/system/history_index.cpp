@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/crypto.h"
+
 namespace varve::coordinator {
 namespace {
 
@@ -16,10 +18,14 @@ constexpr int64_t kLastHour = 99'999'999;
 // A listing does not tell under which flag a segment was saved, and the first node to sweep may have a mistyped one.
 constexpr Duration kLeastRetentionOfListed = 30 * 24h;
 
-auto KeysOf(const Run& run) {
-  return std::views::iota(run.first(), run.last() + 1) | std::views::transform([&run](uint64_t number) {
-           return SegmentName{run.hour(), run.process(), number, run.revision()}.Key();
-         });
+auto PlaceOf(const Run& run) { return std::tuple(run.hour(), run.process(), run.first()); }
+
+// The runs must be sorted. Gives their end if none has the segment.
+auto Find(auto& runs, const SegmentName& name) {
+  const auto after = std::ranges::upper_bound(runs, std::tuple(name.hour, name.process, name.number), {}, PlaceOf);
+  if (after == runs.begin()) return runs.end();
+  const auto run = std::prev(after);
+  return run->hour() == name.hour && run->process() == name.process && name.number <= run->last() ? run : runs.end();
 }
 
 SegmentLife LifeOf(const Run& run) { return {Duration(run.saved_by_us()), Duration(run.retention_us())}; }
@@ -42,113 +48,119 @@ bool EraseIf(Repeated& items, const auto& is_erased) {
 int64_t SegmentName::HourOf(Timestamp time) { return std::clamp<int64_t>(time.time_since_epoch() / 1h, 0, kLastHour); }
 
 std::string SegmentName::Key() const {
-  const std::string key = fmt::format("{}{:08}/{:016x}-{:06}", kSegmentPrefix, hour, process, number);
-  return revision == 0 ? key : fmt::format("{}/{:020}", key, revision);
+  return fmt::format("{}{:08}/{:016x}-{:06}/{:020}", kSegmentPrefix, hour, process, number, revision);
+}
+
+SegmentName SegmentName::Successor() const {
+  return {hour, process, number, (((revision >> 32) + 1) << 32) | (RandomId() >> 32)};
 }
 
 std::optional<SegmentName> SegmentName::OfKey(const std::string& key) {
   const std::vector<std::string_view> parts = absl::StrSplit(key, absl::ByAnyChar("/-"));
   SegmentName name;
-  const bool is_read = parts.size() >= 5 && absl::SimpleAtoi(parts[2], &name.hour) &&
+  const bool is_read = parts.size() == 6 && absl::SimpleAtoi(parts[2], &name.hour) &&
                        absl::SimpleHexAtoi(parts[3], &name.process) && absl::SimpleAtoi(parts[4], &name.number) &&
-                       (parts.size() == 5 || absl::SimpleAtoi(parts[5], &name.revision));
+                       absl::SimpleAtoi(parts[5], &name.revision);
   return is_read && name.Key() == key ? std::optional(name) : std::nullopt;
 }
 
 HistoryIndex HistoryIndex::OfKeys(const std::vector<std::string>& sorted_keys) {
   HistoryIndex index({});
-  Run* previous = nullptr;
+  // Only a segment's highest revision counts, and the others may have statements that were deleted.
   for (const std::string& key : sorted_keys) {
-    const std::optional<SegmentName> name = SegmentName::OfKey(key);
-    if (!name) continue;
-    // Only a segment's highest revision counts, and the others may have statements that were deleted.
-    if (previous != nullptr && previous->revision() != 0 && previous->hour() == name->hour &&
-        previous->process() == name->process && previous->last() == name->number) {
-      previous->set_is_expired(true);
-    }
-    previous = &index.Add(*name, {});
+    if (const auto name = SegmentName::OfKey(key)) index.Isolate(*name).set_revision(name->revision);
   }
+  index.Tidy();
+  index.BeginSweep();
   return index;
 }
 
-Run& HistoryIndex::Add(const SegmentName& name, SegmentLife life) {
-  auto runs = *stored_.mutable_runs() | std::views::reverse;
-  const auto latest = name.revision != 0 ? runs.end() : std::ranges::find(runs, name.process, &Run::process);
-  const bool goes_on = latest != runs.end() && latest->hour() == name.hour && latest->last() + 1 == name.number &&
-                       LifeOf(*latest) == life && !latest->is_expired();
-  Run& run = goes_on ? *latest : *stored_.add_runs();
-  run.set_last(name.number);
-  if (goes_on) return run;
+Run& HistoryIndex::Isolate(const SegmentName& name) {
+  auto& runs = *stored_.mutable_runs();
+  const auto found = Find(runs, name);
+  Run& run = found == runs.end() ? *runs.Add() : *found;
+  const Run whole = run;
   run.set_hour(name.hour);
   run.set_process(name.process);
   run.set_first(name.number);
-  run.set_revision(name.revision);
-  SetLife(run, life);
+  run.set_last(name.number);
+  if (whole.revision() == 0) return run;
+  if (whole.first() < name.number) (*runs.Add() = whole).set_last(name.number - 1);
+  if (whole.last() > name.number) (*runs.Add() = whole).set_first(name.number + 1);
   return run;
 }
 
-const Run* HistoryIndex::Find(const std::string& key) const {
-  const SegmentName name = SegmentName::OfKey(key).value();
-  const auto found = std::ranges::find_if(stored_.runs(), [&](const Run& run) {
-    return run.hour() == name.hour && run.process() == name.process && run.first() <= name.number &&
-           name.number <= run.last() && run.revision() == name.revision;
-  });
-  return found == stored_.runs().end() ? nullptr : &*found;
+void HistoryIndex::Tidy() {
+  google::protobuf::RepeatedPtrField<Run> runs;
+  runs.Swap(stored_.mutable_runs());
+  std::ranges::sort(runs, {}, PlaceOf);
+  Run* previous = nullptr;
+  for (const Run& run : runs) {
+    if (previous != nullptr &&
+        PlaceOf(run) == std::tuple(previous->hour(), previous->process(), previous->last() + 1) &&
+        previous->revision() == run.revision() && LifeOf(*previous) == LifeOf(run)) {
+      previous->set_last(run.last());
+      previous->set_last_batch(std::max(previous->last_batch(), run.last_batch()));
+    } else {
+      previous = &(*stored_.add_runs() = run);
+    }
+  }
 }
 
-std::vector<HistoryIndex::Segment> HistoryIndex::Between(Timestamp earliest, Timestamp latest) const {
-  std::vector<const Run*> runs;
-  std::set<std::pair<int64_t, uint64_t>> repeating;
+std::optional<SegmentName> HistoryIndex::Current(SegmentName name) const {
+  const auto run = Find(stored_.runs(), name);
+  if (run == stored_.runs().end()) return std::nullopt;
+  name.revision = run->revision();
+  return name;
+}
+
+std::vector<SegmentName> HistoryIndex::Between(Timestamp earliest, Timestamp latest) const {
+  std::vector<SegmentName> names;
   for (const Run& run : stored_.runs()) {
-    if (run.is_expired() || run.hour() < SegmentName::HourOf(earliest) || run.hour() > SegmentName::HourOf(latest))
-      continue;
-    runs.push_back(&run);
-    if (run.may_repeat()) repeating.emplace(run.hour(), run.process());
+    if (run.hour() < SegmentName::HourOf(earliest) || run.hour() > SegmentName::HourOf(latest)) continue;
+    for (uint64_t number = run.first(); number <= run.last(); ++number)
+      names.push_back({run.hour(), run.process(), number, run.revision()});
   }
-  std::ranges::sort(runs, {}, [](const Run* run) { return std::tuple(run->hour(), run->process(), run->first()); });
-  std::vector<Segment> segments;
-  for (const Run* run : runs) {
-    for (std::string key : KeysOf(*run))
-      segments.push_back({std::move(key), repeating.contains({run->hour(), run->process()})});
-  }
-  return segments;
+  return names;
 }
 
-bool HistoryIndex::MayBeAbsent(const std::string& key) const {
-  const Run* run = Find(key);
-  return run == nullptr || run->is_expired() || std::ranges::contains(stored_.damaged(), key);
+bool HistoryIndex::IsDamaged(const SegmentName& name) const {
+  return std::ranges::contains(stored_.damaged(), name.Key());
 }
 
-bool HistoryIndex::NoteDamaged(const std::string& key) {
-  if (MayBeAbsent(key)) return false;
-  stored_.add_damaged(key);
+bool HistoryIndex::NoteDamaged(const SegmentName& name) {
+  if (!Names(name) || IsDamaged(name)) return false;
+  stored_.add_damaged(name.Key());
   return true;
 }
 
-bool HistoryIndex::Open(HistoryWriter writer, const SegmentName& name, SegmentLife life, bool after_failure) {
-  const std::string key = name.Key();
-  if (std::ranges::contains(stored_.open(), key, &pb::HistoryIndex::Open::key)) return false;
-  // An index that was made from a listing may have the segment already.
-  if (Find(key) == nullptr) Add(name, life);
-  for (Run& run : *stored_.mutable_runs()) {
-    if (run.process() != name.process) continue;
-    if (LifeOf(run) == SegmentLife()) SetLife(run, life);
-    if (after_failure && run.hour() == name.hour) run.set_may_repeat(true);
-  }
-  for (pb::HistoryIndex::Open& earlier : *stored_.mutable_open()) {
-    if (after_failure && earlier.writer() == writer) earlier.set_is_abandoned(true);
-  }
-  EraseIf(*stored_.mutable_open(), [&](const auto& open) { return open.writer() == writer && !open.is_abandoned(); });
-  pb::HistoryIndex::Open& open = *stored_.add_open();
-  open.set_writer(writer);
-  open.set_key(key);
+bool HistoryIndex::Allows(const Replacement& replacement) const {
+  const uint64_t revision = Current(replacement.earlier).transform([](auto name) { return name.revision; }).value_or(0);
+  return replacement.sweep == sweep() && revision == replacement.earlier.revision;
+}
+
+bool HistoryIndex::Replace(const Replacement& replacement) {
+  if (!Allows(replacement)) return false;
+  Isolate(replacement.later).set_revision(replacement.later.revision);
+  Tidy();
   return true;
 }
 
-bool HistoryIndex::MayAppend(HistoryWriter writer, const std::string& key) const {
-  return !Excludes(writer) && !MayBeAbsent(key) && std::ranges::any_of(stored_.open(), [&](const auto& open) {
-    return open.key() == key && !open.is_abandoned();
-  });
+bool HistoryIndex::Enter(const Batch& batch) {
+  if (Excludes(batch.writer) || !Allows(batch.replacement)) return false;
+  Run& run = Isolate(batch.replacement.later);
+  run.set_revision(batch.replacement.later.revision);
+  run.set_last_batch(batch.number);
+  SetLife(run, batch.life);
+  Tidy();
+  return true;
+}
+
+// An index that was made from a listing knows no batches, and a deletion may have replaced the batch's object.
+bool HistoryIndex::HasEntered(const Batch& batch) const {
+  return Names(batch.replacement.later) || std::ranges::any_of(stored_.runs(), [&](const Run& run) {
+           return run.process() == batch.replacement.later.process && run.last_batch() >= batch.number;
+         });
 }
 
 bool HistoryIndex::Excludes(HistoryWriter writer) const {
@@ -167,9 +179,6 @@ bool HistoryIndex::ExcludeAbsent(const RollCall& call) {
   admitted.insert(before.upper_bound(call.last_lease), before.end());
   stored_.set_last_called_lease(last);
   stored_.mutable_admitted()->Assign(admitted.begin(), admitted.end());
-  for (pb::HistoryIndex::Open& open : *stored_.mutable_open()) {
-    if (Excludes(open.writer())) open.set_is_abandoned(true);
-  }
   return last != last_before || admitted != before;
 }
 
@@ -179,44 +188,24 @@ bool HistoryIndex::Admit(HistoryWriter writer) {
   return true;
 }
 
-std::set<std::string> HistoryIndex::Unsettled() const {
-  std::set<std::string> keys;
-  for (const pb::HistoryIndex::Open& open : stored_.open()) {
-    if (open.is_abandoned() || Excludes(open.writer())) keys.insert(open.key());
-  }
-  return keys;
-}
-
-bool HistoryIndex::NoteSettled(const std::set<std::string>& keys) {
-  return EraseIf(*stored_.mutable_open(), [&](const auto& open) { return keys.contains(open.key()); });
-}
-
 bool HistoryIndex::Expire(SegmentLife now) {
-  bool has_changed = false;
+  bool has_begun_lives = false;
   for (Run& run : *stored_.mutable_runs()) {
-    const SegmentLife life = LifeOf(run);
-    if (life == SegmentLife()) {
-      SetLife(run, {now.saved_by, std::max(now.retention, kLeastRetentionOfListed)});
-      has_changed = true;
-    } else if (!run.is_expired() && now.saved_by - life.saved_by > std::max(life.retention, now.retention)) {
-      run.set_is_expired(true);
-      has_changed = true;
-    }
+    if (LifeOf(run) != SegmentLife()) continue;
+    SetLife(run, {now.saved_by, std::max(now.retention, kLeastRetentionOfListed)});
+    has_begun_lives = true;
   }
-  return has_changed;
+  const bool has_expired = EraseIf(*stored_.mutable_runs(), [&](const Run& run) {
+    const SegmentLife life = LifeOf(run);
+    return now.saved_by - life.saved_by > std::max(life.retention, now.retention);
+  });
+  if (!has_expired) return has_begun_lives;
+  EraseIf(*stored_.mutable_damaged(), [&](const std::string& key) { return !Names(SegmentName::OfKey(key).value()); });
+  // Otherwise a repeated batch could make its expired segment anew.
+  BeginSweep();
+  return true;
 }
 
-std::set<std::string> HistoryIndex::Expired() const {
-  std::set<std::string> keys;
-  for (const Run& run : stored_.runs() | std::views::filter(&Run::is_expired)) keys.insert_range(KeysOf(run));
-  return keys;
-}
-
-bool HistoryIndex::NoteDeleted(const std::set<std::string>& keys) {
-  NoteSettled(keys);
-  EraseIf(*stored_.mutable_damaged(), [&](const std::string& key) { return keys.contains(key); });
-  return EraseIf(*stored_.mutable_runs(),
-                 [&](const Run& run) { return run.is_expired() && keys.contains(KeysOf(run).front()); });
-}
+void HistoryIndex::BeginSweep() { stored_.set_sweep(RandomId()); }
 
 }  // namespace varve::coordinator

@@ -12,20 +12,27 @@
 namespace varve::coordinator {
 
 inline constexpr const char* kSegmentPrefix = "meta/history/";
-inline constexpr const char* kHistoryIndexKey = "meta/history-index";
 
-// A *segment* is an object with some of the statements that one process began in one hour:
+// A *segment* has some of the statements that one process began in one hour. Each of its contents is an object with a
+// key of its own:
 //
-//   meta/history/00499883/9f2c41d07be355a1-000007    hour, process and number
+//   meta/history/00499883/9f2c41d07be355a1-000007/00...03    hour, process and number, revision
 struct SegmentName {
+  // A writer gives this revision to the content that fills its segment, so that the index has one run for many.
+  static constexpr uint64_t kFilled = uint64_t{1} << 62;
+
   static int64_t HourOf(Timestamp time);
   static std::optional<SegmentName> OfKey(const std::string& key);
   std::string Key() const;
+  // It has a higher revision, which nobody else takes.
+  SegmentName Successor() const;
+
+  bool operator==(const SegmentName&) const = default;
 
   int64_t hour = 0;
   uint64_t process = 0;
   uint64_t number = 0;
-  uint64_t revision = 0;  // Release 0.5.0 stored each content under a key of its own, which ends with this.
+  uint64_t revision = 0;  // It is 0 while the segment has no content.
 };
 
 // A segment is kept for `retention` after the log's clock has shown `saved_by`.
@@ -45,47 +52,60 @@ struct RollCall {
   std::set<HistoryWriter> present;
 };
 
-// Says which segments the query history has, how long each stays, and who may write to them. It does no I/O. Each
-// change returns whether it has changed anything, and may be repeated.
+// It asks the index to name an object that has just been stored.
+struct Replacement {
+  SegmentName earlier;
+  SegmentName later;
+  uint64_t sweep = 0;  // The index had this mark before the object was sent.
+};
+
+// It is a replacement by which a segment's own process adds statements.
+struct Batch {
+  Replacement replacement;
+  HistoryWriter writer = 0;
+  uint64_t number = 0;
+  SegmentLife life;
+};
+
+// Says which objects the query history has, how long each stays, and who may add to it. It does no I/O. Each change
+// returns whether it has changed anything, and may be repeated. A replacement that is refused once is refused for good,
+// and an object that is no longer named is never named again.
 class HistoryIndex {
  public:
-  struct Segment {
-    std::string key;
-    bool may_repeat = false;  // Another segment with this mark may have some of its statements too.
-  };
-
   explicit HistoryIndex(pb::HistoryIndex stored) : stored_(std::move(stored)) {}
   // Takes in the segments that a store without an index has. Their lives begin with the next Expire.
   static HistoryIndex OfKeys(const std::vector<std::string>& sorted_keys);
   const pb::HistoryIndex& stored() const { return stored_; }
 
   // Gives the segments that may have statements of those times, oldest first.
-  std::vector<Segment> Between(Timestamp earliest, Timestamp latest) const;
-  // The store must have the segment unless it has expired, or is known to be damaged.
-  bool MayBeAbsent(const std::string& key) const;
-  bool NoteDamaged(const std::string& key);
+  std::vector<SegmentName> Between(Timestamp earliest, Timestamp latest) const;
+  // Gives the same segment with its present revision, if the history has it.
+  std::optional<SegmentName> Current(SegmentName name) const;
+  bool Names(const SegmentName& name) const { return Current(name) == name; }
+  bool IsDamaged(const SegmentName& name) const;
+  bool NoteDamaged(const SegmentName& name);
 
-  // Makes an empty segment the one to which `writer` appends. After a failure, its earlier one may yet get a write.
-  bool Open(HistoryWriter writer, const SegmentName& name, SegmentLife life, bool after_failure);
-  bool MayAppend(HistoryWriter writer, const std::string& key) const;
+  bool Replace(const Replacement& replacement);
+  bool Enter(const Batch& batch);
+  bool HasEntered(const Batch& batch) const;
 
   // Whoever has missed a deletion's roll call is excluded, and must drop its unsaved statements to be admitted again.
   bool ExcludeAbsent(const RollCall& call);
   bool Excludes(HistoryWriter writer) const;
   bool Admit(HistoryWriter writer);
-  // A write that nobody waits for may be on its way to these segments.
-  std::set<std::string> Unsettled() const;
-  bool NoteSettled(const std::set<std::string>& keys);
 
-  // A segment expires only once both its own retention and that of `now` are over. It is no longer shown from then on,
-  // but stays in the index until its object is gone.
+  // A segment expires only once both its own retention and that of `now` are over.
   bool Expire(SegmentLife now);
-  std::set<std::string> Expired() const;
-  bool NoteDeleted(const std::set<std::string>& keys);
+  // After this, no object that has been stored so far can come to be named. No mark recurs.
+  void BeginSweep();
+  uint64_t sweep() const { return stored_.sweep(); }
 
  private:
-  pb::HistoryIndex::Run& Add(const SegmentName& name, SegmentLife life);
-  const pb::HistoryIndex::Run* Find(const std::string& key) const;
+  // Gives the run of just that segment, which is new or is split off.
+  pb::HistoryIndex::Run& Isolate(const SegmentName& name);
+  bool Allows(const Replacement& replacement) const;
+  // Sorts the runs, and joins neighbours that are alike.
+  void Tidy();
 
   pb::HistoryIndex stored_;
 };

@@ -1,48 +1,62 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <string>
 
 #include "coordinator/system/history_index.h"
+#include "coordinator/system/numbered_object.h"
 #include "store/object_store.h"
 
 namespace varve::coordinator {
 
+inline constexpr const char* kHistoryIndexPrefix = "meta/history-index/";
+
 // The objects of the query history: its segments, and their index. They lie beside the catalog, so that saving them
 // makes no version.
 //
-// A segment is created empty. Whoever changes an object replaces just the content that it has read, and no content
-// recurs. So two writers lose no change of each other's, and no request that lands late can store a statement once its
-// segment has been changed again. Thread-safe.
+// Each content of a segment is created once, under a key that is never used again, and counts only while the newest
+// index names it. So the index orders all changes, and nothing that lands late is ever shown. Thread-safe.
 class HistorySegments {
  public:
-  // The store must be a ReplacingStore.
-  explicit HistorySegments(std::shared_ptr<store::ObjectStore> store) : store_(std::move(store)) {}
+  struct Index : HistoryIndex {
+    uint64_t number = 0;
+    bool is_stored = false;  // Only if the store has no sound index, a listing stands in for it.
+  };
+  using Edit = std::function<bool(HistoryIndex&)>;
 
-  // Only if the store has no sound index, a listing stands in for it.
-  HistoryIndex ReadIndex() const;
-  // It is empty if the segment has expired. Throws XX001 if it is damaged or missing.
-  pb::HistorySegment Read(const std::string& key) const;
+  explicit HistorySegments(const std::shared_ptr<store::ObjectStore>& store)
+      : store_(store), index_(store, kHistoryIndexPrefix) {}
 
-  void Create(const std::string& key, const std::string& coordinator) const;
-  // These return once the store has what `edit` made of the content. That may be called again, also with its own
-  // result, and returns false if it finds nothing to change.
-  HistoryIndex ReviseIndex(const std::function<bool(HistoryIndex&)>& edit) const;
-  void Revise(const std::string& key, const std::function<bool(pb::HistorySegment&)>& edit) const;
+  Index ReadIndex() const;
+  // Returns once the store has what `edit` made of the newest index, which `known` may be. The edit may be called
+  // again, also with its own result, and returns false if it finds nothing to change.
+  Index ReviseIndex(const Edit& edit, std::optional<Index> known = std::nullopt) const;
 
-  // When this returns, no statement that the absent writers hold or have sent can reach the store.
-  void ExcludeAbsent(const RollCall& call) const;
-  // Deletes the segments that have expired by then.
+  // Gives that content or a later one, and sets `name` to it. It is empty if the segment has expired. Throws XX001 if
+  // it is damaged or missing.
+  pb::HistorySegment Read(SegmentName& name) const;
+  // If this returns false or throws, the name must never be entered into the index.
+  bool Create(const SegmentName& name, const pb::HistorySegment& content);
+  // The index has taken or refused the replacement, so at least one of its two objects is left over.
+  void Settle(const Replacement& replacement, const HistoryIndex& index);
+  // Deletes the objects that are left over so far, and plugs the keys for which a request may yet land.
+  void RemoveLeftovers();
+
+  // Deletes the segments that have expired by then, and whatever else the index does not name.
   void Sweep(SegmentLife now) const;
 
  private:
-  HistoryIndex IndexIn(const std::optional<std::string>& bytes) const;
-  pb::HistorySegment SegmentIn(const std::string& key, const std::optional<std::string>& bytes) const;
+  std::vector<std::string> ListSegments() const;
 
   const std::shared_ptr<store::ObjectStore> store_;
-  mutable std::atomic<bool> honours_conditions_ = false;
+  const NumberedObject index_;
+
+  std::mutex leftovers_mutex_;  // It guards the next two.
+  std::set<std::string> unnamed_;
+  std::set<std::string> in_doubt_;  // A request to create these may yet land.
 };
 
 }  // namespace varve::coordinator

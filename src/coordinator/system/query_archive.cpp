@@ -6,6 +6,7 @@
 
 #include "base/in_parallel.h"
 #include "store/outage.h"
+#include "store/retry.h"
 
 namespace varve::coordinator {
 namespace {
@@ -16,6 +17,7 @@ constexpr size_t kMostBatchBytes = 2 << 20;
 constexpr size_t kMostUnsavedBytes = 24 << 20;
 constexpr size_t kSegmentsAtOnce = 8;
 constexpr Duration kPatienceAtExit = 1s;
+constexpr Duration kLongestRetrying = 30s;
 constexpr Duration kLookForCancel = 50ms;
 constexpr Duration kLookAtLease = 250ms;
 
@@ -28,14 +30,11 @@ bool QueryArchive::Reader::Next(pb::QueryRecord& record) {
   while (!wanted_.empty()) {
     if (fetched_.empty()) Fetch();
     const auto& records = fetched_.front().records();
-    const bool may_repeat = wanted_.front().may_repeat;
     if (next_record_ == records.size()) {
-      if (!may_repeat) given_ids_.clear();
       fetched_.pop_front();
       wanted_.pop_front();
       next_record_ = 0;
-    } else if (record.ParseFromString(records[next_record_++]) &&
-               (!may_repeat || given_ids_.insert(record.query_id()).second)) {
+    } else if (record.ParseFromString(records[next_record_++])) {
       return true;
     }
   }
@@ -46,11 +45,11 @@ void QueryArchive::Reader::Fetch() {
   CancelScope::ThrowIfCanceled();
   fetched_.resize(std::min(wanted_.size(), kSegmentsAtOnce));
   InParallel(fetched_.size(), kSegmentsAtOnce,
-             [&](size_t index, size_t) { fetched_[index] = segments_.Read(wanted_[index].key); });
+             [&](size_t index, size_t) { fetched_[index] = segments_.Read(wanted_[index]); });
 }
 
-QueryArchive::QueryArchive(std::shared_ptr<store::ObjectStore> store, Options options)
-    : segments_(std::move(store)), options_(std::move(options)) {
+QueryArchive::QueryArchive(const std::shared_ptr<store::ObjectStore>& store, Options options)
+    : segments_(store), options_(std::move(options)) {
   if (is_on()) saver_ = std::async(std::launch::async, &QueryArchive::KeepSaving, this);
 }
 
@@ -135,26 +134,24 @@ meta::Standing QueryArchive::LeasedStanding() const {
   return options_.standing();
 }
 
+std::unique_lock<std::timed_mutex> QueryArchive::LockSaving() {
+  std::unique_lock lock(save_mutex_, std::defer_lock);
+  while (!lock.try_lock_for(kLookForCancel)) CancelScope::ThrowIfCanceled();
+  return lock;
+}
+
 std::optional<Error> QueryArchive::Save() try {
   if (!is_on()) return std::nullopt;
   const memory::WorkingFor history(memory::kNobody);
-  std::unique_lock lock(save_mutex_, std::defer_lock);
-  while (!lock.try_lock_for(kLookForCancel)) CancelScope::ThrowIfCanceled();
+  const auto lock = LockSaving();
   TakeUnsaved();
-  try {
-    SaveTaken();
-  } catch (const Error& error) {
-    // These two concern only the open segment, so another may do at once.
-    if (error.code() != sqlstate::kCorrupt && error.code() != sqlstate::kWriteConflict) throw;
-    spdlog::warn("{}", error.what());
-    SaveTaken();
-  }
+  SaveTaken();
   return std::nullopt;
 } catch (...) {
   return CurrentError();
 }
 
-// After a failure, the batch that is in doubt stays first.
+// After a failure, the batch that is undecided stays first.
 void QueryArchive::TakeUnsaved() {
   std::unique_lock lock(unsaved_mutex_);
   std::vector<Unsaved> added = std::exchange(unsaved_, {});
@@ -166,60 +163,93 @@ void QueryArchive::TakeUnsaved() {
 void QueryArchive::SaveTaken() {
   // A roll call must learn this process's first lease, even if there is nothing to save.
   const meta::Standing standing = LeasedStanding();
-  if (taken_.empty() && !must_drop_ && standing.lease == admitted_under_) return;
   if (standing.is_store_full && !taken_.empty()) throw store::Full("");
-  if (standing.lease != admitted_under_ || !open_) RejoinIfExcluded(standing);
-  while (!taken_.empty()) AppendBatch(standing);
+  if (undecided_) EnterBatch(std::nullopt);
+  segments_.RemoveLeftovers();
+  store::Retries retries(kLongestRetrying, kLongestRetrying);
+  while (!taken_.empty() || must_drop_ || standing.lease != admitted_under_) {
+    // A batch rests on an index that is stored, so that no listing takes in its object.
+    HistorySegments::Index index = segments_.ReviseIndex([](HistoryIndex&) { return false; });
+    must_drop_ = must_drop_ || index.Excludes(standing.first_lease);
+    if (must_drop_) Rejoin(standing.first_lease);
+    admitted_under_ = standing.lease;
+    if (taken_.empty()) return;
+    StoreBatch(index, standing);
+    const bool is_entered = undecided_ && EnterBatch(std::move(index));
+    segments_.RemoveLeftovers();
+    if (is_entered) {
+      retries = store::Retries(kLongestRetrying, kLongestRetrying);
+    } else {
+      retries.PauseOrGiveUp("it does not take a segment of the query history");
+    }
+  }
 }
 
 // Nobody can tell which of the statements a deletion has meant, so they all go.
-void QueryArchive::RejoinIfExcluded(const meta::Standing& standing) {
-  must_drop_ = must_drop_ || segments_.ReadIndex().Excludes(standing.first_lease);
-  if (must_drop_) {
-    open_.reset();
-    segments_.ReviseIndex([&](HistoryIndex& index) { return index.Admit(standing.first_lease); });
-    TakeUnsaved();
-    spdlog::warn("this coordinator has missed a DELETE from the query history, and drops {} unsaved statements",
-                 taken_.size());
-    dropped_.Add(taken_.size());
-    ReleaseTaken(taken_.size());
-    must_drop_ = false;
-  }
-  admitted_under_ = standing.lease;
+void QueryArchive::Rejoin(HistoryWriter writer) {
+  segments_.ReviseIndex([&](HistoryIndex& index) { return index.Admit(writer); });
+  TakeUnsaved();
+  spdlog::warn("this coordinator has missed a DELETE from the query history, and drops {} unsaved statements",
+               taken_.size());
+  dropped_.Add(taken_.size());
+  ReleaseTaken(taken_.size());
+  must_drop_ = false;
 }
 
-void QueryArchive::AppendBatch(const meta::Standing& standing) {
+// Leaves in `open_` the name of the content that it gives.
+pb::HistorySegment QueryArchive::ContentToExtend(const HistoryIndex& index, int64_t hour, SegmentLife life) {
+  std::optional<SegmentName> open = std::exchange(open_, std::nullopt).and_then([&](const SegmentName& name) {
+    return name.hour == hour && open_life_ == life ? index.Current(name) : std::nullopt;
+  });
+  try {
+    if (open) {
+      pb::HistorySegment content = segments_.Read(*open);
+      open_ = open;
+      return content;
+    }
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kCorrupt) throw;
+    spdlog::warn("{}", error.what());
+  }
+  open_ = {hour, process_, ++last_segment_};
+  open_life_ = life;
+  return {};
+}
+
+void QueryArchive::StoreBatch(const HistoryIndex& index, const meta::Standing& standing) {
   const int64_t hour = taken_.front().hour;
   const Duration step = StepOf(options_.retention);
   const SegmentLife life{(standing.clock + standing.round_period) / step * step + step, options_.retention};
-  // Whatever fails, the next batch goes to a new segment. So no trouble with one object holds up later statements.
-  std::optional<OpenSegment> open = std::exchange(open_, std::nullopt);
-  if (!open || open->name.hour != hour || open->life != life || open->bytes >= kFullSegmentBytes) {
-    open = {{hour, process_, ++last_segment_}, life};
-    segments_.Create(open->name.Key(), options_.coordinator);
-    segments_.ReviseIndex([&](HistoryIndex& index) {
-      return index.Open(standing.first_lease, open->name, life, /*after_failure=*/is_in_doubt_);
-    });
-  }
+  pb::HistorySegment content = ContentToExtend(index, hour, life);
+  // Whatever fails, the next batch goes to a new segment. So no trouble with one object holds up later statements, and
+  // no segment is filled twice.
+  const SegmentName earlier = std::exchange(open_, std::nullopt).value();
+  content.set_coordinator(options_.coordinator);
   size_t count = 0;
-  for (const size_t before = open->bytes;
-       count < taken_.size() && taken_[count].hour == hour && open->bytes - before < kMostBatchBytes; ++count) {
-    open->bytes += taken_[count].record.size();
+  for (size_t bytes = 0; count < taken_.size() && taken_[count].hour == hour && bytes < kMostBatchBytes; ++count) {
+    bytes += taken_[count].record.size();
+    content.add_records(taken_[count].record);
   }
-  const std::string key = open->name.Key();
-  is_in_doubt_ = true;
-  segments_.Revise(key, [&, batch = ++last_batch_](pb::HistorySegment& content) {
-    if (content.last_batch() >= batch) return false;
-    if (!segments_.ReadIndex().MayAppend(standing.first_lease, key))
-      throw Error(sqlstate::kWriteConflict, "the object {} of the query history has been closed", key);
-    content.set_last_batch(batch);
-    for (const Unsaved& each : taken_ | std::views::take(count)) content.add_records(each.record);
-    return true;
-  });
-  is_in_doubt_ = false;
-  open_ = open;
-  saved_.Add(count);
-  ReleaseTaken(count);
+  SegmentName later = earlier.Successor();
+  if (content.ByteSizeLong() >= kFullSegmentBytes) later.revision = SegmentName::kFilled;
+  if (segments_.Create(later, content))
+    undecided_ = StoredBatch{{{earlier, later, index.sweep()}, standing.first_lease, ++last_batch_, life}, count};
+}
+
+bool QueryArchive::EnterBatch(std::optional<HistorySegments::Index> known) {
+  const StoredBatch stored = undecided_.value();
+  const auto enter = [&](HistoryIndex& index) { return index.Enter(stored.batch); };
+  // The segment may have been read at a later revision than `known` has, and only the newest index refuses for good.
+  if (known && stored.batch.replacement.earlier.revision != 0 && !known->Names(stored.batch.replacement.earlier))
+    known.reset();
+  const HistorySegments::Index index = segments_.ReviseIndex(enter, std::move(known));
+  undecided_.reset();
+  segments_.Settle(stored.batch.replacement, index);
+  if (!index.HasEntered(stored.batch)) return false;
+  if (const SegmentName& name = stored.batch.replacement.later; name.revision != SegmentName::kFilled) open_ = name;
+  saved_.Add(stored.count);
+  ReleaseTaken(stored.count);
+  return true;
 }
 
 void QueryArchive::ReleaseTaken(size_t count) {
@@ -234,25 +264,58 @@ QueryArchive::Reader QueryArchive::Read(Timestamp earliest, Timestamp latest) co
   return {segments_, segments_.ReadIndex().Between(earliest, latest)};
 }
 
-void QueryArchive::PrepareDeletion(const RollCall& call) const {
-  segments_.ExcludeAbsent(call);
+void QueryArchive::SweepAfter(const RollCall& call) const {
+  segments_.ReviseIndex([&](HistoryIndex& index) { return index.ExcludeAbsent(call); });
   segments_.Sweep({LeasedStanding().clock, options_.retention});
 }
 
-void QueryArchive::Delete(const QueryIds& query_ids, Timestamp earliest, Timestamp latest) const {
-  const std::vector<HistoryIndex::Segment> segments = segments_.ReadIndex().Between(earliest, latest);
-  InParallel(segments.size(), kSegmentsAtOnce, [&](size_t index, size_t) {
+void QueryArchive::Delete(const QueryIds& query_ids, Timestamp earliest, Timestamp latest) {
+  const std::vector<SegmentName> names = segments_.ReadIndex().Between(earliest, latest);
+  for (const auto some : names | std::views::chunk(kSegmentsAtOnce)) {
+    store::Retries retries(kLongestRetrying, kLongestRetrying);
+    for (std::vector<SegmentName> left(std::from_range, some); !(left = TakeOut(query_ids, left)).empty();)
+      retries.PauseOrGiveUp("it does not take a segment of the query history");
+  }
+}
+
+std::vector<SegmentName> QueryArchive::TakeOut(const QueryIds& query_ids, std::vector<SegmentName> names) {
+  CancelScope::ThrowIfCanceled();
+  std::vector<std::optional<pb::HistorySegment>> rests(names.size());
+  InParallel(names.size(), kSegmentsAtOnce, [&](size_t at, size_t) {
+    pb::HistorySegment content = segments_.Read(names[at]);
     pb::QueryRecord record;
-    const auto take_out = [&](pb::HistorySegment& content) {
-      const auto deleted = std::ranges::remove_if(*content.mutable_records(), [&](const std::string& bytes) {
-        return record.ParseFromString(bytes) && query_ids.contains(record.query_id());
-      });
-      const bool has_found = !deleted.empty();
-      content.mutable_records()->erase(deleted.begin(), deleted.end());
-      return has_found;
-    };
-    segments_.Revise(segments[index].key, take_out);
+    const auto deleted = std::ranges::remove_if(*content.mutable_records(), [&](const std::string& bytes) {
+      return record.ParseFromString(bytes) && query_ids.contains(record.query_id());
+    });
+    if (deleted.empty()) return;
+    content.mutable_records()->erase(deleted.begin(), deleted.end());
+    rests[at] = std::move(content);
   });
+  if (std::ranges::none_of(rests, [](const auto& rest) { return rest.has_value(); })) return {};
+
+  // Another deletion has either changed the index by now, or its last roll call waits for this lock.
+  const auto lock = LockSaving();
+  HistorySegments::Index index = segments_.ReviseIndex([](HistoryIndex&) { return false; });
+  std::vector<std::optional<Replacement>> replacements(names.size());
+  InParallel(names.size(), kSegmentsAtOnce, [&](size_t at, size_t) {
+    const SegmentName later = names[at].Successor();
+    if (rests[at] && index.Names(names[at]) && segments_.Create(later, *rests[at]))
+      replacements[at] = Replacement{names[at], later, index.sweep()};
+  });
+  const auto replace = [&](HistoryIndex& revised) {
+    bool has_changed = false;
+    for (const std::optional<Replacement>& each : replacements) has_changed |= each && revised.Replace(*each);
+    return has_changed;
+  };
+  index = segments_.ReviseIndex(replace, std::move(index));
+  std::vector<SegmentName> left;
+  for (const auto& [name, rest, replacement] : std::views::zip(names, rests, replacements)) {
+    if (replacement) segments_.Settle(*replacement, index);
+    const std::optional<SegmentName> current = index.Current(name);
+    if (rest && current && !(replacement && current == replacement->later)) left.push_back(*current);
+  }
+  segments_.RemoveLeftovers();
+  return left;
 }
 
 }  // namespace varve::coordinator

@@ -35,7 +35,7 @@ class QueryArchive {
   // Gives the statements that the archive had when it was made, a segment at a time.
   class Reader {
    public:
-    Reader(const HistorySegments& segments, std::vector<HistoryIndex::Segment> wanted)
+    Reader(const HistorySegments& segments, std::vector<SegmentName> wanted)
         : segments_(segments), wanted_(std::from_range, std::move(wanted)) {}
 
     // Returns false at the end.
@@ -47,13 +47,12 @@ class QueryArchive {
     void Fetch();
 
     const HistorySegments& segments_;
-    std::deque<HistoryIndex::Segment> wanted_;
+    std::deque<SegmentName> wanted_;
     std::deque<pb::HistorySegment> fetched_;  // These are the first of `wanted_`.
     int next_record_ = 0;
-    QueryIds given_ids_;  // It has those of the latest segments that may repeat each other.
   };
 
-  QueryArchive(std::shared_ptr<store::ObjectStore> store, Options options);
+  QueryArchive(const std::shared_ptr<store::ObjectStore>& store, Options options);
   // It saves what is left, until the deadline of BeginStop. Without one, it waits briefly.
   ~QueryArchive();
 
@@ -67,34 +66,42 @@ class QueryArchive {
 
   // It may also give statements that began outside those times.
   Reader Read(Timestamp earliest, Timestamp latest) const;
-  // After this, the store has no ended statement that a Reader does not give, and cannot get one of those.
-  void PrepareDeletion(const RollCall& call) const;
-  // Takes these statements, which began at those times, out of the store. If it throws, some may be gone.
-  void Delete(const QueryIds& query_ids, Timestamp earliest, Timestamp latest) const;
+  // After this, the store has no ended statement that a Reader does not give, and no absent writer can add one.
+  // A deletion begins and ends with it.
+  void SweepAfter(const RollCall& call) const;
+  // Takes these statements, which began at those times, out of the store. If it throws, some may be gone. Another
+  // process may be copying them just then, and has removed its copy once it confirms its next Save.
+  void Delete(const QueryIds& query_ids, Timestamp earliest, Timestamp latest);
 
  private:
   struct Unsaved {
     int64_t hour = 0;
     std::string record;
   };
-  struct OpenSegment {
-    SegmentName name;
-    SegmentLife life;
-    size_t bytes = 0;
+  // It has the first `count` of `taken_`.
+  struct StoredBatch {
+    Batch batch;
+    size_t count = 0;
   };
 
   void KeepSaving();
   void SaveAndWarn();
   bool TryToSweep() const;
   meta::Standing LeasedStanding() const;
+  std::unique_lock<std::timed_mutex> LockSaving();
+  // Returns the segments that have to be looked at again.
+  std::vector<SegmentName> TakeOut(const QueryIds& query_ids, std::vector<SegmentName> names);
   // These need `save_mutex_`.
   void TakeUnsaved();
   void SaveTaken();
-  void RejoinIfExcluded(const meta::Standing& standing);
-  void AppendBatch(const meta::Standing& standing);
+  void Rejoin(HistoryWriter writer);
+  pb::HistorySegment ContentToExtend(const HistoryIndex& index, int64_t hour, SegmentLife life);
+  void StoreBatch(const HistoryIndex& index, const meta::Standing& standing);
+  // Returns whether the index has taken it.
+  bool EnterBatch(std::optional<HistorySegments::Index> known);
   void ReleaseTaken(size_t count);
 
-  const HistorySegments segments_;
+  HistorySegments segments_;
   const Options options_;
   const uint64_t process_ = RandomId();
   metrics::Counter saved_{"query_history_saved_total", "Statements that this coordinator has put into the store."};
@@ -107,13 +114,15 @@ class QueryArchive {
   std::optional<Instant> stop_deadline_;
   bool is_ending_ = false;
 
-  std::timed_mutex save_mutex_;  // It guards the next seven.
+  // It guards the next eight, and is held from the creation of an object until the index has decided on it.
+  std::timed_mutex save_mutex_;
   std::deque<Unsaved> taken_;
-  std::optional<OpenSegment> open_;
+  std::optional<SegmentName> open_;
+  SegmentLife open_life_;
   uint64_t last_segment_ = 0;
   uint64_t last_batch_ = 0;
-  bool is_in_doubt_ = false;  // The first of `taken_` were in a batch that has failed, and may yet be stored.
-  catalog::LeaseId admitted_under_ = 0;  // Under this lease, the index was last seen not to exclude this process.
+  std::optional<StoredBatch> undecided_;  // The index may have it, or may yet get it.
+  catalog::LeaseId admitted_under_ = 0;   // Under this lease, the index was last seen not to exclude this process.
   bool must_drop_ = false;
 
   bool has_warned_ = false;  // Only the saver uses it.

@@ -166,7 +166,7 @@ std::shared_ptr<const sql::StoredRows> ArchivedQueries(std::shared_ptr<const Sys
 }
 
 // The archive gives its oldest statements first, so each round rewrites few segments that an earlier one has.
-uint64_t DeleteFromArchive(const QueryArchive& archive, ClusterView& cluster, sql::Cursor& statements) {
+uint64_t DeleteFromArchive(QueryArchive& archive, ClusterView& cluster, sql::Cursor& statements) {
   constexpr size_t kMostIdsAtOnce = 500'000;
   for (uint64_t deleted = 0;;) {
     QueryIds ids;
@@ -187,6 +187,7 @@ uint64_t DeleteFromArchive(const QueryArchive& archive, ClusterView& cluster, sq
       // The store comes last, so that a deletion which has failed finds the same statements again.
       cluster.ForgetQueries(ids);
       archive.Delete(ids, earliest, latest);
+      archive.SweepAfter(cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kFail));
     }
     deleted += ids.size();
     if (has_ended) return deleted;

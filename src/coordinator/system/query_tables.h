@@ -13,6 +13,6 @@ std::vector<std::pair<std::string, std::string>> ColumnsOfQueries();
 std::vector<sql::TextRow> RecentQueries(const SystemScope& scope);
 std::shared_ptr<const sql::StoredRows> ArchivedQueries(std::shared_ptr<const SystemScope> scope);
 // `statements` is the result of a sql::DeleteHistory. Gives the number of its rows.
-uint64_t DeleteFromArchive(const QueryArchive& archive, ClusterView& cluster, sql::Cursor& statements);
+uint64_t DeleteFromArchive(QueryArchive& archive, ClusterView& cluster, sql::Cursor& statements);
 
 }  // namespace varve::coordinator

@@ -47,7 +47,7 @@ Reply Api::Serve(const Request& request, std::optional<Fault> fault) {
     case Operation::kGet:
       return Get(request);
     case Operation::kPut:
-    case Operation::kConditionalPut:
+    case Operation::kCreate:
       return Put(request);
     case Operation::kList:
       return List(request, fault == Fault::kEmptyPage);
@@ -71,8 +71,7 @@ Reply Api::Serve(const Request& request, std::optional<Fault> fault) {
 
 void Api::Count(Operation operation) {
   if (operation == Operation::kGet) ++gets_;
-  if (operation == Operation::kPut || operation == Operation::kConditionalPut || operation == Operation::kPutPart)
-    ++puts_;
+  if (operation == Operation::kPut || operation == Operation::kCreate || operation == Operation::kPutPart) ++puts_;
   if (operation == Operation::kDeleteBatch) ++deletes_;
 }
 
@@ -102,8 +101,8 @@ Reply Api::Get(const Request& request) {
 }
 
 Reply Api::Put(const Request& request) {
-  if (objects_.Publish(*request.staged, request.WantedEtag())) return {};
-  return ErrorReply({412, "PreconditionFailed", "The key is not in the state that the request names."});
+  if (objects_.Publish(*request.staged, request.operation == Operation::kCreate)) return {};
+  return ErrorReply({412, "PreconditionFailed", "The key exists."});
 }
 
 Reply Api::List(const Request& request, bool empty_page) {

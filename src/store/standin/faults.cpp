@@ -21,7 +21,7 @@ std::vector<Fault> PossibleFaults(Operation operation) {
       return {kInternalError, kSlowDown, kLostReply, kShortBody, kStall};
     case Operation::kPut:
       return {kInternalError, kSlowDown, kLostReply, kLateWrite};
-    case Operation::kConditionalPut:
+    case Operation::kCreate:
       return {kInternalError, kSlowDown, kLostReply, kLateWrite, kConflict};
     case Operation::kList:
       return {kInternalError, kSlowDown, kLostReply, kEmptyPage};

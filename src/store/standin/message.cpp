@@ -31,14 +31,11 @@ std::optional<Operation> BucketOperation(const Request& request) {
 
 std::optional<Operation> ObjectOperation(const Request& request) {
   const verb method = request.header.method();
+  if (request.header.contains("If-Match") && method != verb::get) return std::nullopt;
   if (request.header.contains("x-amz-copy-source")) return std::nullopt;
-  if (request.header.contains("If-Match") && method != verb::get) {
-    if (method != verb::put || !request.query.empty() || request.header.contains("If-None-Match")) return std::nullopt;
-    return Operation::kConditionalPut;
-  }
   if (request.header.contains("If-None-Match")) {
     if (request.Header("If-None-Match") != "*") return std::nullopt;
-    if (method == verb::put && request.query.empty()) return Operation::kConditionalPut;
+    if (method == verb::put && request.query.empty()) return Operation::kCreate;
     if (method != verb::post || !request.query.contains("uploadId")) return std::nullopt;
   }
   if (request.query.contains("uploadId")) {

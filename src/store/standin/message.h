@@ -22,7 +22,7 @@ inline constexpr size_t kMaxKeyBytes = 1024;
 enum class Operation {
   kGet,
   kPut,
-  kConditionalPut,
+  kCreate,
   kList,
   kDeleteBatch,
   kBeginUpload,
@@ -48,11 +48,6 @@ struct Request {
   // Throws a Refusal for what the stand-in does not serve.
   explicit Request(RequestHeader received);
 
-  // The ETag that a write's condition wants its key to have. An empty one wants no object.
-  std::optional<std::string_view> WantedEtag() const {
-    if (header.contains("If-None-Match")) return "";
-    return header.contains("If-Match") ? std::optional(Header("If-Match")) : std::nullopt;
-  }
   std::string_view Header(std::string_view name) const { return header[name]; }
   // Empty if absent.
   std::string_view Parameter(const std::string& name) const;

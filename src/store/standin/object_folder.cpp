@@ -93,12 +93,12 @@ void ObjectFolder::RequireRoomAfter(const StagedFile& staged) const {
               kept >> 20);
 }
 
-bool ObjectFolder::Publish(StagedFile& staged, std::optional<std::string_view> wanted_etag) {
+bool ObjectFolder::Publish(StagedFile& staged, bool only_if_absent) {
   const std::string& name = staged.header().name;
-  if (wanted_etag && EtagOf(name) != *wanted_etag) return false;
+  if (only_if_absent && Contains(name)) return false;
   staged.Sync();
   const Claim claim(*this, {name});
-  if (wanted_etag && EtagOf(name) != *wanted_etag) return false;
+  if (only_if_absent && Contains(name)) return false;
   fs::rename(staged.path(), PathOf(name));
   SyncNames();
   Index(staged.header());
@@ -149,12 +149,6 @@ fs::path ObjectFolder::PathOf(const std::string& name) const { return objects_di
 bool ObjectFolder::Contains(const std::string& name) {
   const std::lock_guard lock(mutex_);
   return index_.contains(name);
-}
-
-std::string ObjectFolder::EtagOf(const std::string& name) {
-  const std::lock_guard lock(mutex_);
-  const auto entry = index_.find(name);
-  return entry == index_.end() ? "" : Etag(entry->second.bytes, entry->second.written_ns);
 }
 
 bool ObjectFolder::ContainsOnceSettled(const std::string& name) {

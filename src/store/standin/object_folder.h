@@ -35,8 +35,8 @@ class ObjectFolder {
   std::shared_ptr<StagedFile> Stage(std::string name) const;
   // Call it whenever `staged` has grown. Throws 53100 if that has taken room that is kept for metadata.
   void RequireRoomAfter(const StagedFile& staged) const;
-  // False, with no effect, unless the name's object has the wanted ETag. An empty one wants no object.
-  bool Publish(StagedFile& staged, std::optional<std::string_view> wanted_etag);
+  // False, with no effect, if `only_if_absent` and the name is taken.
+  bool Publish(StagedFile& staged, bool only_if_absent);
   // Waits for a sync only while this very object is being replaced or removed. Throws XX001 if its file is damaged or
   // gone.
   std::optional<Object> Open(const std::string& name);
@@ -54,8 +54,6 @@ class ObjectFolder {
 
   std::filesystem::path PathOf(const std::string& name) const;
   bool Contains(const std::string& name);
-  // It is empty if there is no such object.
-  std::string EtagOf(const std::string& name);
   // Waits until a change to `name` that is under way is durable.
   bool ContainsOnceSettled(const std::string& name);
   void Index(const ObjectHeader& header);

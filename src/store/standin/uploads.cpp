@@ -42,7 +42,7 @@ Reply Uploads::Complete(const Request& request) {
     whole->Append(*part);
     objects_.RequireRoomAfter(*whole);
   }
-  if (!objects_.Publish(*whole, request.WantedEtag())) {
+  if (!objects_.Publish(*whole, /*only_if_absent=*/request.header.contains("If-None-Match"))) {
     throw Refusal(412, "PreconditionFailed", "The key exists.");
   }
   {

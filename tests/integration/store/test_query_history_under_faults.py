@@ -158,6 +158,24 @@ def test_a_stop_waits_for_a_slow_store(lake, start):
     assert marks(audited) == [1, 2]
 
 
+def test_a_store_that_ignores_if_match_on_writes_keeps_the_history(lake, start, prefix):
+    conditional = []
+
+    def ignore_the_condition(request):
+        if request.method == "PUT" and request.headers.pop("If-Match", None):
+            conditional.append(request.path)
+
+    lake.intercept = ignore_the_condition
+    audited = start(coordinators=2)
+    for number in range(4):
+        mark(audited, number, coordinator=number % 2)
+        assert marks(audited) == list(range(number + 1))
+    audited.sql(DELETE, ["mark 1"])
+    assert not any(findings(lake.bucket, f"{prefix}/meta/history", "mark 1"))
+    audited.down()
+    assert (marks(audited.up()), conditional) == ([0, 2, 3], [])
+
+
 def test_no_answer_rests_on_a_listing(lake, start):
     audited = start(coordinators=2)
     mark(audited, 1)
@@ -198,8 +216,7 @@ def test_a_missing_segment_is_named_until_it_is_back_or_given_up(lake, start, pr
     assert (code, key.removeprefix(f"{prefix}/") in message) == ("XX001", True)
     lake.put(key, content)
     assert marks(audited) == [1, 2]
-    lake.bucket.delete(key)
-    lake.bucket.delete(f"{prefix}/meta/history-index")
+    lake.put(key, "lost\n")
     mark(audited, 3)
     assert marks(audited) == [2, 3]
 
@@ -209,26 +226,31 @@ def test_a_segment_that_the_store_refuses_holds_up_no_later_statement(lake, star
     mark(audited, 1)
     assert marks(audited) == [1]
     key, _ = segment_with(lake.bucket, prefix, "mark 1")
-    lake.intercept = lambda sent: failure(403, "AccessDenied") if sent.method == "PUT" and key in sent.path else None
+    segment = key.rpartition("/")[0]
+
+    def refuse(sent):
+        return failure(403, "AccessDenied") if sent.method == "PUT" and segment in sent.path else None
+
+    lake.intercept = refuse
     mark(audited, 2)
     assert patiently(lambda: marks(audited)) == [1, 2]
 
 
 @pytest.mark.parametrize("lands", ["before", "after"])
 def test_a_save_that_failed_and_lands_late_neither_doubles_nor_brings_back_a_statement(lake, start, prefix, lands):
-    audited, held = start(), []
+    audited, held, landed = start(), [], []
 
     def hold_the_first(request):
         if not held and saves(request, "mark 1"):
             held.append(request)
+            if lands == "before":
+                landed.append(lake.forward(request)[0])
             return failure(403, "AccessDenied")
 
     lake.intercept = hold_the_first
     mark(audited, 1, 2)
     assert patiently(lambda: marks(audited)) == [1, 2]
-    if lands == "before":
-        assert lake.forward(held[0])[0] == 200
-        assert marks(audited) == [1, 2]
+    assert landed == ([200] if lands == "before" else [])
     with audited.connect() as db:
         assert db.execute(DELETE, ["mark 1"]).rowcount == 1
     assert lake.forward(held[0])[0] == 412
@@ -269,7 +291,11 @@ def test_a_coordinator_that_wakes_without_its_lease_drops_its_statements_only_af
     assert patiently(lambda: marks(audited)) == []
     if is_deleted:
         audited.sql(DELETE, ["mark 1"])
-        assert {lake.forward(request)[0] for request in held} == {412}
+        for request in list(held):
+            lake.forward(request)
+        assert marks(audited) == []
+        audited.sql(DELETE, ["nothing"])  # It sweeps, as each coordinator does once an hour.
+        assert not any(findings(lake.bucket, f"{prefix}/meta/history", "mark 1"))
     lake.intercept = lambda _: None
     audited.resume("coordinator-1")
     wait_until(lambda: count(audited, "query_history_dropped" if is_deleted else "query_history_saved") > 0, "it")

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <thread>
 
 #include "store/outage.h"
-#include "store/replacing_store.h"
 #include "support/error_code.h"
 #include "support/memory_store.h"
 
@@ -13,26 +13,29 @@ namespace varve::coordinator {
 namespace {
 
 // It can hold a write back, as a paused writer or a slow link does, and let it land at any later time.
-class LateStore : public testing::MemoryStore, public store::ReplacingStore {
+class LateStore : public testing::MemoryStore {
  public:
-  // An object's bytes are its ETag.
-  store::TaggedObject GetTagged(const std::string& key) override { return {Get(key), Get(key).value_or("")}; }
-
-  bool Replace(const std::string& key, std::string_view bytes, const std::string& etag) override {
-    const auto replace = [=, this, bytes = std::string(bytes)] {
-      const bool matches = ignores_conditions || Get(key) == etag;
-      if (matches) Put(key, bytes);
-      return matches;
-    };
-    if (!key.starts_with(kSegmentPrefix) || etag == "\"0\"" || !std::exchange(holds_next, false)) return replace();
-    held.emplace_back(replace);
-    return false;
+  store::CreateOutcome Create(const std::string& key, std::string_view bytes) override {
+    if (!interrupted_prefix.empty() && key.starts_with(interrupted_prefix)) {
+      interrupted_prefix.clear();
+      held.emplace_back([=, this, bytes = std::string(bytes)] { MemoryStore::Create(key, bytes); });
+      if (!std::exchange(interruption, [] { return false; })()) return store::CreateOutcome::kUnsure;
+    }
+    return MemoryStore::Create(key, bytes);
   }
 
-  bool holds_next = false;
-  bool ignores_conditions = false;
+  // The next write under the prefix calls `then`, and is held back unless that returns true.
+  void Interrupt(std::string prefix, std::function<bool()> then = [] { return false; }) {
+    interrupted_prefix = std::move(prefix);
+    interruption = std::move(then);
+  }
+
+  std::string interrupted_prefix;
+  std::function<bool()> interruption;
   std::vector<std::function<void()>> held;
 };
+
+bool Fail() { throw store::Outage(""); }
 
 class QueryArchiveTest : public ::testing::Test {
  protected:
@@ -66,7 +69,23 @@ class QueryArchiveTest : public ::testing::Test {
     return ids;
   }
 
-  std::vector<store::ObjectInfo> Objects() { return store_->List("meta/history/0", "", SIZE_MAX); }
+  // It leaves out plugs, which are empty.
+  std::vector<store::ObjectInfo> Objects(const char* prefix = kSegmentPrefix) {
+    std::vector<store::ObjectInfo> objects = store_->List(prefix, "", SIZE_MAX);
+    std::erase_if(objects, [](const store::ObjectInfo& object) { return object.bytes == 0; });
+    return objects;
+  }
+
+  Ids Stored() {
+    Ids ids;
+    for (const store::ObjectInfo& object : Objects()) {
+      SegmentName name = SegmentName::OfKey(object.key).value();
+      pb::QueryRecord record;
+      for (const auto content = HistorySegments(store_).Read(name); const std::string& bytes : content.records())
+        ids.insert(record.ParseFromString(bytes) ? record.query_id() : "");
+    }
+    return ids;
+  }
 
   const Timestamp now_ = WallNow();
   const std::shared_ptr<LateStore> store_ = std::make_shared<LateStore>();
@@ -118,7 +137,7 @@ TEST_F(QueryArchiveTest, AShortFlagExpiresNeitherTheFirstSegmentNorAListedOne) {
     segments.Sweep({1h, 1s});
     segments.Sweep({40h, 1s});
     EXPECT_EQ(Read(), Ids{"first"});
-    store_->Delete({kHistoryIndexKey});
+    store_->Delete({Objects(kHistoryIndexPrefix).at(0).key});
   }
 }
 
@@ -135,9 +154,9 @@ TEST_F(QueryArchiveTest, OnlyWhoeverHasMissedADeletionDropsStatements) {
     for (QueryArchive* archive : {&archive_, &absent, &never_saved, &newcomer}) EXPECT_FALSE(archive->Save());
   };
   add_to_each("held");
-  archive_.PrepareDeletion({.last_lease = 3, .present = {1}});
+  archive_.SweepAfter({.last_lease = 3, .present = {1}});
   // An earlier roll call may be noted later, and must admit nobody.
-  archive_.PrepareDeletion({.last_lease = 2, .present = {1, 2}});
+  archive_.SweepAfter({.last_lease = 2, .present = {1, 2}});
   save_each();
   EXPECT_EQ(Read(), (Ids{"saved", "held", "held"}));
   add_to_each("later");
@@ -148,7 +167,7 @@ TEST_F(QueryArchiveTest, OnlyWhoeverHasMissedADeletionDropsStatements) {
 TEST_F(QueryArchiveTest, ADamagedIndexIsMadeAnew) {
   Add("a");
   archive_.Save();
-  store_->Put(kHistoryIndexKey, "not an index");
+  store_->Put(Objects(kHistoryIndexPrefix).at(0).key, "not an index");
   EXPECT_EQ(Read(), Ids{"a"});
   Add("b");
   EXPECT_FALSE(archive_.Save());
@@ -158,10 +177,10 @@ TEST_F(QueryArchiveTest, ADamagedIndexIsMadeAnew) {
 TEST_F(QueryArchiveTest, ALateWriteBringsNothingBackIntoTheStore) {
   for (const char* id : {"erased", "erased first", "kept"}) {
     Add(id);
-    store_->holds_next = true;
+    store_->Interrupt(kSegmentPrefix);
     archive_.Save();
   }
-  store_->holds_next = true;
+  store_->Interrupt(kSegmentPrefix);
   archive_.Delete({"erased first"}, now_, now_);
   archive_.Delete({"erased"}, now_, now_);
   Add("later");
@@ -170,15 +189,93 @@ TEST_F(QueryArchiveTest, ALateWriteBringsNothingBackIntoTheStore) {
   for (const auto& land : store_->held) {
     land();
     EXPECT_EQ(Read(), (Ids{"kept", "later"}));
-    EXPECT_EQ(Objects().size(), 1);
+    EXPECT_EQ(Stored(), Read());
   }
 }
 
-TEST_F(QueryArchiveTest, AStoreThatIgnoresConditionsGetsNoStatement) {
-  store_->ignores_conditions = true;
+TEST_F(QueryArchiveTest, AnIndexThatLandsLateDoublesNoStatementAndBringsNoneBack) {
+  QueryArchive other(store_, OptionsOf(2, 48h));
+  Add("first");
+  archive_.Save();
+  for (const char* id : {"kept", "erased"}) Add(id);
+  store_->Interrupt(kHistoryIndexPrefix, Fail);
+  EXPECT_TRUE(archive_.Save());
+  store_->held.at(0)();
+  other.Delete({"erased"}, now_, now_);
+  EXPECT_FALSE(archive_.Save());
+  EXPECT_EQ(Read(), (Ids{"first", "kept"}));
+  EXPECT_EQ(Stored(), Read());
+}
+
+TEST_F(QueryArchiveTest, ASaveOutlivesASweepOrADeletionInItsMidst) {
+  QueryArchive other(store_, OptionsOf(2, 48h));
+  Add("erased");
+  archive_.Save();
+  Add("beside a deletion");
+  store_->Interrupt(kHistoryIndexPrefix, [&] { return other.Delete({"erased"}, now_, now_), true; });
+  EXPECT_FALSE(archive_.Save());
+  Add("beside a sweep");
+  store_->Interrupt(kHistoryIndexPrefix, [&] { return HistorySegments(store_).Sweep({0s, 48h}), true; });
+  EXPECT_FALSE(archive_.Save());
+  EXPECT_EQ(Read(), (Ids{"beside a deletion", "beside a sweep"}));
+  EXPECT_EQ(Stored(), Read());
+}
+
+TEST_F(QueryArchiveTest, AWriterThatWakesAfterADeletionTakesItsObjectBack) {
+  QueryArchive other(store_, OptionsOf(2, 48h));
+  Add("erased");
+  store_->Interrupt(kSegmentPrefix, [&] { return other.SweepAfter({.last_lease = 2, .present = {2}}), true; });
+  EXPECT_FALSE(archive_.Save());
+  EXPECT_EQ(Read(), Ids{});
+  EXPECT_EQ(Stored(), Ids{});
+}
+
+TEST_F(QueryArchiveTest, ASweepSparesTheOnlyCopyOfASegmentThatWasMoved) {
   Add("a");
-  EXPECT_EQ(archive_.Save().value().code(), sqlstate::kNotSupported);
-  EXPECT_TRUE(Objects().empty());
+  archive_.Save();
+  const std::string key = Objects().at(0).key;
+  SegmentName moved = SegmentName::OfKey(key).value();
+  --moved.hour;
+  store_->Put(moved.Key(), store_->Get(key).value());
+  store_->Delete({key});
+  HistorySegments(store_).Sweep({0s, 48h});
+  EXPECT_EQ(testing::CodeOf([&] { Read(); }), sqlstate::kCorrupt);
+  EXPECT_EQ(Stored(), Ids{"a"});
+}
+
+TEST_F(QueryArchiveTest, FilledSegmentsShareARunUntilOneIsChanged) {
+  for (const char* id : {"a", "b", "c", "d", "e"}) {
+    Add(id, 0s, 1 << 20);
+    archive_.Save();
+  }
+  EXPECT_EQ(HistorySegments(store_).ReadIndex().stored().runs_size(), 1);
+  archive_.Delete({"c"}, now_, now_);
+  EXPECT_EQ(HistorySegments(store_).ReadIndex().stored().runs_size(), 3);
+  EXPECT_EQ(Read(), (Ids{"a", "b", "d", "e"}));
+  EXPECT_EQ(Stored(), Read());
+}
+
+TEST_F(QueryArchiveTest, RacingSavesDeletionsAndSweepsTakeExactlyTheirStatements) {
+  constexpr int kWriters = 3;
+  constexpr int kTurns = 20;
+  Ids kept;
+  std::vector<std::jthread> threads;
+  for (int writer = 0; writer < kWriters; ++writer) {
+    for (int turn = 0; turn < kTurns; ++turn) kept.insert(fmt::format("kept {} {}", writer, turn));
+    threads.emplace_back([this, writer] {
+      QueryArchive own(store_, OptionsOf(2 + writer, 48h));
+      QueryArchive deleter(store_, OptionsOf(10 + writer, 48h));
+      for (int turn = 0; turn < kTurns; ++turn) {
+        for (const char* fate : {"kept", "gone"}) AddTo(own, fmt::format("{} {} {}", fate, writer, turn));
+        EXPECT_FALSE(own.Save());
+        deleter.SweepAfter({});
+        deleter.Delete({fmt::format("gone {} {}", writer, turn)}, now_, now_);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(Read(), kept);
+  EXPECT_EQ(Stored(), kept);
 }
 
 TEST_F(QueryArchiveTest, AReaderGetsASegmentThatHasGrownSinceItsListing) {

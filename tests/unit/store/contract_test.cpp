@@ -8,7 +8,6 @@
 #include "base/crypto.h"
 #include "store/database_id.h"
 #include "store/multipart_upload.h"
-#include "store/replacing_store.h"
 #include "stores.h"
 
 namespace varve::store {
@@ -113,23 +112,6 @@ TEST_P(StoreContract, RacingCreatesHaveOneWinner) {
     EXPECT_LE(winners, 1);
     EXPECT_TRUE(winners == 1 || faulty());
   }
-}
-
-TEST_P(StoreContract, RacingReplacementsLoseNoChange) {
-  store_->Put("letters", "-");
-  auto& replacing = dynamic_cast<ReplacingStore&>(*store_);
-  const std::string first = replacing.GetTagged("letters").etag;
-  const auto append = [&](char letter) {
-    for (TaggedObject read; !(read = replacing.GetTagged("letters")).bytes->contains(letter);)
-      replacing.Replace("letters", *read.bytes + letter, read.etag);
-  };
-  std::vector<std::future<void>> writers;
-  for (const char letter : std::string("abcdefgh")) writers.push_back(std::async(std::launch::async, append, letter));
-  for (auto& writer : writers) writer.get();
-  EXPECT_FALSE(replacing.Replace("letters", "late", first));
-  std::string letters = store_->Get("letters").value();
-  std::ranges::sort(letters);
-  EXPECT_EQ(letters, "-abcdefgh");
 }
 
 TEST_P(StoreContract, ListsAndDeletesAcrossPages) {

@@ -99,8 +99,7 @@ TEST_F(Standin, RefusesWhatItCannotServe) {
   EXPECT_EQ(StatusAfter("PUT /varve/test/key HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"), "HTTP/1.1 403 Forbidden");
   EXPECT_EQ(StatusAfter("not HTTP at all\r\n\r\n"), "");
   EXPECT_EQ(StatusOf({.target = "/varve/test/key", .headers = {"Range: bytes=x-"}}), 400);
-  EXPECT_EQ(StatusOf({.method = "PUT", .target = "/varve/test/key", .headers = {"If-Match: x"}}), 412);
-  EXPECT_EQ(StatusOf({.method = "PUT", .target = "/varve/test/key", .headers = {"If-None-Match: x"}}), 501);
+  EXPECT_EQ(StatusOf({.method = "PUT", .target = "/varve/test/key", .headers = {"If-Match: x"}}), 501);
   EXPECT_EQ(StatusOf({.method = "PUT", .target = "/varve/test/key?partNumber=1&uploadId=none"}), 404);
   EXPECT_EQ(StatusOf({.method = "POST", .target = "/varve?delete=", .body = "<Delete><Obj"}), 400);
   EXPECT_EQ(store_->Get("key"), "bytes");
