@@ -82,9 +82,9 @@ Reads no longer hide statements by their age. A statement that was hidden but st
 One coordinator on a store with a latency of 27 ms ran a statement and then read or deleted it, on a crowded machine. The two programs took turns, and each figure
 is a median in seconds.
 
-| | 0.5.0 | With the index |
-|---|--:|--:|
-| `count(*)` | 0.43, 0.37, 0.37 | 0.20, 0.24, 0.19 |
-| A `DELETE` | 0.80, 0.63, 0.65 | 0.60, 0.39, 0.56 |
+| | 0.5.0 | With `If-Match` | 0.5.0, on the later run | Without `If-Match` |
+|---|--:|--:|--:|--:|
+| `count(*)` | 0.43, 0.37, 0.37 | 0.20, 0.24, 0.19 | 0.40, 0.38, 0.37 | 0.59, 0.70, 0.73 |
+| A `DELETE` | 0.80, 0.63, 0.65 | 0.60, 0.39, 0.56 | 0.66, 0.56, 0.80 | 2.00, 2.01, 1.94 |
 
-A large history was not timed. The store must now honour `If-Match` on writes, which 0.5.0 did not ask of it.
+A large history was not timed. Each save now writes the whole index, coordinators that save at once take turns at it, and each deletion lists all segments twice.

@@ -11,7 +11,8 @@
   object. A key whose plug the store refused first held up all later saves. Both were found by reading. The script of 7039
   moves a segment to another hour's folder, and the sweep took that only copy for a late write. It now spares an object
   with the process, number and revision of a named one.
-- **Cost:** a save takes nine requests and writes the index. A late write of a process that is gone lies in the store
+- **Cost:** a save takes nine requests and writes the index. With a store latency of 27 ms, a small `DELETE` takes 2 s,
+  where 0.5.0 took 0.7 s. A late write of a process that is gone lies in the store
   until the next sweep, where `If-Match` refused it.
 - **Test:** `test_a_store_that_ignores_if_match_on_writes_keeps_the_history` in
   tests/integration/store/test_query_history_under_faults.py, and tests/unit/coordinator/numbered_object_test.cpp.

@@ -120,7 +120,9 @@ def test_it_outlives_the_coordinators_folder_and_a_crash(make_cluster):
         file.unlink()
     cluster.up()
     run_tagged(cluster, "lasting", ["SELECT 'crashed'"])
-    wait_until(lambda: count(cluster, "query_history_saved") > 0, "a save in the background")
+    # A process also saves as soon as it has a lease, which may take only the statements before this one.
+    [(ended,)] = cluster.sql("SELECT count(*) FROM sys.queries WHERE state <> 'running' OR query_tag = 'lasting'")
+    wait_until(lambda: count(cluster, "query_history_saved") >= ended, "a save in the background")
     cluster.kill("coordinator-0")
     cluster.start_node("coordinator-0")
     assert cluster.sql(TAGGED.format("sql", "lasting")) == [("SELECT 'stopped'",), ("SELECT 'crashed'",)]

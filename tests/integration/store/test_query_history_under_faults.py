@@ -302,3 +302,21 @@ def test_a_coordinator_that_wakes_without_its_lease_drops_its_statements_only_af
     patiently(lambda: mark(audited, 2, coordinator=1))
     wait_until(lambda: patiently(lambda: marks(audited)) == ([2] if is_deleted else [1, 2]), "its next save")
     assert any(findings(lake.bucket, f"{prefix}/meta/history", "mark 1")) != is_deleted
+
+
+class StillThereError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillThereError, reason="bug 7404")
+def test_a_deletion_reaches_a_statement_that_a_crash_has_left_only_in_the_folder(lake, start):
+    audited = start()
+    lake.intercept = lambda request: failure(403, "AccessDenied") if saves(request, "mark 1") else None
+    mark(audited, 1)
+    folder = audited.dir / "coordinator-0" / "data"
+    wait_until(lambda: any(b"mark 1" in file.read_bytes() for file in folder.glob("queries*")), "the folder's copy")
+    audited.kill("coordinator-0")
+    audited.start_node("coordinator-0")
+    patiently(lambda: audited.sql(DELETE, ["mark 1"]))
+    if audited.sql("SELECT sql FROM sys.queries WHERE contains(sql, %s)", ["mark 1"]):
+        raise StillThereError
