@@ -88,3 +88,4 @@ is a median in seconds.
 | A `DELETE` | 0.80, 0.63, 0.65 | 0.60, 0.39, 0.56 | 0.66, 0.56, 0.80 | 2.00, 2.01, 1.94 |
 
 A large history was not timed. Each save now writes the whole index, coordinators that save at once take turns at it, and each deletion lists all segments twice.
+With eight coordinators that each had a statement to save, `count(*)` took 2.6 to 3.3 s.
