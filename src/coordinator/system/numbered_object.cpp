@@ -40,8 +40,9 @@ NumberedObject::Content NumberedObject::Read() const {
     Content found{number, store_->Get(KeyOf(number)).value_or("")};
     LastInRow(number, [&](uint64_t later) {
       std::optional<std::string> bytes = store_->Get(KeyOf(later));
-      if (bytes) found = {later, *std::move(bytes)};
-      return bytes.has_value();
+      if (!bytes) return false;
+      found = {later, *std::move(bytes)};
+      return true;
     });
     const uint64_t block = found.number / kBlock;
     if (const uint64_t kept = FirstKeptBlockFrom(block); kept != block) {

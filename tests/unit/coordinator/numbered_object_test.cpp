@@ -50,9 +50,9 @@ TEST_F(NumberedObjectTest, NoLostObjectBringsBackAnEarlierContent) {
 TEST_F(NumberedObjectTest, RacingWritersLoseNoChange) {
   CountTo(1);
   std::atomic<uint64_t> confirmed = 1;
-  std::vector<std::jthread> threads;
-  for (int writer = 0; writer < 4; ++writer) {
-    threads.emplace_back([&] {
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
       for (const NumberedObject object = Open(); confirmed < 3 * kBlock;) {
         const uint64_t least = confirmed;
         const auto [number, bytes] = object.Read();
