@@ -13,6 +13,17 @@ file for each bug, under the number that tests and the known issues use.
 - [What was kept of the work that followed 0.5.0](what-followed-0.5.0.md)
 - [A CI that fails only for bugs](steady-ci.md)
 
+## The fixes after 0.5.0
+
+- [Who may be served by a derived file](derived-rights.md)
+- [Short cuts with names](short-cuts.md)
+- [Steps that are checked](checked-steps.md)
+- [The conflicts of a publication](conflicts-of-a-publication.md)
+- [Control statements](control-statements.md)
+- [The query history gets an index, and follows the rules of table files](query-history-index.md)
+- [Numbers that a decimal cannot hold](numbers-beyond-decimals.md)
+- [The caveats of the manual](caveats-of-the-manual.md)
+
 ## Figures and workloads
 
 - [The baseline](baseline.md)
