@@ -1,8 +1,11 @@
 """The query history that release 0.5.0 stored, as queried.py saved it, can be read, added to and deleted from."""
 
+import pytest
+
 from tests.stored_formats.archives import FOLDER, upload
 from tests.stored_formats.queried import MARKS
 from tests.support.bucket import Bucket
+from tests.support.cluster import wait_until
 from tests.support.sessions import answer
 from tests.support.stored_texts import findings
 
@@ -32,3 +35,14 @@ def test_it_opens_whole(cluster, make_cluster):
     assert [is_stored(text) for text in ("mark 2", "mark 3", "deleted earlier")] == [True, False, False]
     opened.down()
     assert opened.up().sql(MARKED) == [*marks, ("SELECT 'mark 9'", "coordinator-0")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7407")
+def test_it_goes_no_later_than_newer_statements(cluster, make_cluster):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "brief", FOLDER / "samples" / "queried-60fdef5b.tar.xz")
+    options = {"query_history": "2s", "gc_interval": "1s", **bucket.cluster_options("brief")}
+    opened = make_cluster(workers=1, take_over=True, **options)
+    opened.sql("SELECT 'newer'")
+    wait_until(lambda: not opened.sql("FROM sys.query_history WHERE sql = %s", ["SELECT 'newer'"]), "its expiry")
+    assert opened.sql(MARKED) == []

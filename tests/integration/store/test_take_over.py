@@ -167,12 +167,12 @@ def paths_during_some_renewals(lake):
 
 
 def test_idle_replicas_list_nothing(old, lake, request):
+    old.sql("SELECT count(*) FROM sys.query_history")  # The coordinator lists that when it first saves and sweeps it.
     reserve = f"{request.node.name}/meta/reserve"
     wait_until(lambda: len(lake.bucket.list(reserve)) == RESERVE_OBJECTS, "the whole reserve")
     # They are not idle yet: one that lost the race for the reserve's last objects still looks for those.
     paths_during_some_renewals(lake)
-    # The coordinator lists the query history before it first saves that.
-    assert [path for path in paths_during_some_renewals(lake) if "list-type" in path and "history" not in path] == []
+    assert [path for path in paths_during_some_renewals(lake) if "list-type" in path] == []
 
 
 def test_a_take_over_under_the_same_addresses_waits_too(old):
