@@ -12,7 +12,7 @@ CI refused two of four submissions, and its output was cut before the errors. A 
 | `test_aimed.py` | Its first upload could meet the store's injected errors | Repeating that upload |
 | The aimed checker | It left out an update of unknown outcome | A `request_id`, and repeats. Each error is still a breach |
 | `test_bench.py`, found later | After growth, its storm killed a worker that the supervisor had just ended to size it anew. That is by reading, since the logs were gone | Striking the next owner that runs |
-| `test_choices.py`, found later | Two kinds of traffic raced for the first order. If the worse key won, the better rightly replaced it. That too is by reading | Letting the better key come first |
+| `test_choices.py`, found later | Two kinds of traffic raced for the first order. If the worse key won, the better rightly replaced it. That too is by reading | Letting each key come first in turn. The worse one was not replaced in three runs of 150 s, so that is allowed but not required |
 
 ## Cores
 

@@ -192,7 +192,8 @@ def test_a_restart_repeats_no_choice_that_left_nothing_to_build(make_cluster):
     assert coordinator.log().count("samples of calm in") == choices
 
 
-def test_coordinators_with_unlike_traffic_agree_on_one_order(make_cluster):
+@pytest.mark.parametrize(("first", "second"), [("shop", "channel"), ("channel", "shop")])
+def test_coordinators_with_unlike_traffic_agree_on_one_order(make_cluster, first, second):
     cluster = make_cluster(workers=1, coordinators=2)
     cluster.sql(f"CREATE TABLE shared AS {ROWS}")
 
@@ -202,14 +203,17 @@ def test_coordinators_with_unlike_traffic_agree_on_one_order(make_cluster):
     def choices():
         return sum(node.log().count("samples of shared in") for node in cluster.nodes("coordinator"))
 
-    orders = "SELECT version FROM sys.history WHERE operation = 'CLUSTER'"
-    # The better key comes first. If the other's samples did, it would rightly replace that one.
-    with traffic(cluster, by("shop"), coordinator=0):
-        first = wait_until(lambda: cluster.sql(orders), "an order")
-        with traffic(cluster, by("channel"), coordinator=1):
+    def orders():
+        return len(cluster.sql("FROM sys.history WHERE operation = 'CLUSTER'"))
+
+    # The shop is the better key, so it stays if it comes first. If it comes second, it may replace the other for good.
+    allowed = [1] if first == "shop" else [1, 2]
+    with traffic(cluster, by(first), coordinator=0):
+        wait_until(orders, "an order")
+        with traffic(cluster, by(second), coordinator=1):
             before = choices()
             wait_until(lambda: choices() >= before + 3, "three further choices", timeout_s=150)
-    assert cluster.sql(orders) == first
+    assert orders() in allowed
 
 
 @pytest.mark.parametrize(
