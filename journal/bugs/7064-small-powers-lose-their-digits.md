@@ -4,7 +4,7 @@
 - **Shown:** with ages of 45 to 47, `sum(exp(-age) * price) / sum(exp(-age))` was 1.250 for 1.515. `exp(-age - 1) > 0` dropped rows.
 - **Cause:** each power is rounded to 20 places, and later operators did not know that it had lost its digits.
 - **Fix:** `faint_numbers.h` computes a float estimate beside whatever follows from a power. Quotients, products, roots, logarithms, casts to floats,
-  comparisons and sorts use it where the decimal is under 1e-8 and differs from it. Such a key of a group or join gets `22003`.
+  comparisons and sorts use it where the decimal is under 1e-8 and differs from it. Keys followed in [7436](7436-an-old-row-refuses-a-weight-as-a-key.md).
   See [the design](../numbers-beyond-decimals.md).
 - **What failed on the way:** the test for a faint key casts the key to a float, and that cast was itself replaced by the estimate, so the two
   always agreed. And the estimate of `nullif(sum(w), 0)` copied the comparison before that was mended.

@@ -35,13 +35,41 @@ SELECT id, (100 / power(1.05, id))::text FROM quotes;
 -- refused 22003
 SELECT count(DISTINCT power(0.1, n)) FROM generate_series(21, 23) n;
 -- refused 22003
-SELECT count(*) FROM quotes GROUP BY exp(-age);
--- refused 22003
-SELECT DISTINCT exp(-age) FROM quotes;
--- refused 22003
-SELECT count(*) FROM quotes a JOIN quotes b ON exp(-a.age) = exp(-b.age);
--- refused 22003
 SELECT round(sum(exp(-age * 20) * price) / sum(exp(-age * 20)), 3) FROM quotes WHERE item = 'old';
+
+-- Keys are told apart by their true values.
+SELECT count(*) FROM quotes GROUP BY exp(-age);
+SELECT item, count(*), grouping(exp(-age)) FROM quotes GROUP BY ROLLUP (item, exp(-age));
+SELECT count(*) FROM (SELECT DISTINCT exp(-age) FROM quotes) t;
+SELECT DISTINCT item, round(w, 3) FROM (SELECT DISTINCT item, exp(-age) w FROM quotes) t ORDER BY 1, 2;
+SELECT id, count(*) OVER (PARTITION BY exp(-age)) FROM quotes;
+
+-- A weight equals its own copy in a table or an outer query.
+CREATE TABLE events (id int, age int, price numeric(12, 2));
+INSERT INTO events VALUES (1, 30, 10), (2, 576, 10), (3, 625, 10), (4, 676, 10), (5, 729, 10), (6, 784, 10), (7, 841, 10), (8, 3000, 10);
+CREATE VIEW weights AS SELECT id, price, exp(-age / 30.0) weight FROM events;
+SELECT id FROM weights a WHERE NOT EXISTS (SELECT FROM weights b WHERE b.id = a.id AND b.weight > a.weight);
+SELECT id FROM weights a WHERE NOT EXISTS (SELECT FROM weights b WHERE b.id = a.id AND b.weight * b.price <> a.weight * a.price);
+SELECT id, (SELECT count(*) FROM weights b WHERE b.weight > a.weight) FROM weights a;
+SELECT id FROM weights a WHERE weight = (SELECT max(weight) FROM weights b WHERE b.id = a.id);
+CREATE TABLE kept AS SELECT id, age, price, exp(-age / 30.0) weight, exp(-age / 30.0) * price score FROM events;
+DELETE FROM kept WHERE weight <> exp(-age / 30.0);
+DELETE FROM kept WHERE coalesce(weight, exp(-age / 30.0)) <> exp(-age / 30.0);
+DELETE FROM kept WHERE weight * price <> exp(-age / 30.0) * price OR score <> exp(-age / 30.0) * price;
+DELETE FROM kept USING weights WHERE kept.id = weights.id AND kept.weight <> weights.weight;
+SELECT id FROM kept;
+
+-- An old row does not keep a weight from being joined or grouped.
+SELECT id FROM weights JOIN (VALUES (0.01)) t(cut) ON weight > cut;
+SELECT id, low::float8 FROM weights JOIN (VALUES (0, 0.1), (0.1, 1.1)) b(low, high) ON weight >= low AND weight < high;
+SELECT id FROM weights WHERE weight IN (SELECT max(weight) FROM weights);
+SELECT id, round(weight * sum(price), 12) FROM weights GROUP BY id, weight;
+SELECT count(*) FROM (SELECT DISTINCT id, weight FROM weights) t;
+
+-- bug 7320
+SELECT count(*) FROM quotes a JOIN quotes b ON exp(-a.age) = exp(-b.age);
+-- bug 7320
+SELECT id FROM quotes WHERE exp(-age) > price - price;
 
 CREATE TABLE specks (x numeric, price int);
 INSERT INTO specks VALUES (0.00000000012, 1), (0.00000000019, 2);

@@ -51,6 +51,8 @@ SELECT d > '2024-01-01' g, d > '2024-01-02' h FROM (SELECT date '2024-01-01' + a
 -- A cast or call that only the binder adds is no key.
 SELECT to_char(ts, 'YYYY-MM-DD') FROM (SELECT timestamp '2024-01-01 10:00' ts) v GROUP BY GROUPING SETS ((ts), (ts::date));
 SELECT a + count(*) g FROM t GROUP BY a, ROLLUP (a::text, a::bigint, a % 2);
+-- refused 0A000
+SELECT concat(a, '!') FROM t GROUP BY a, ROLLUP (a::bigint);
 SELECT concat(a, '!'), mod(a, 3) FROM t GROUP BY a, ROLLUP (a::text, a % 2);
 -- refused 0A000
 SELECT mod(a, 2) FROM t GROUP BY a, ROLLUP (a % 2);
@@ -186,3 +188,9 @@ SELECT b / 2 AS b FROM t GROUP BY b / 2 HAVING b / 2::int >= 2 AND b / '2' < 4 O
 SELECT b / 2 AS b FROM t GROUP BY (b / 2)::int HAVING b / 2 >= 2 ORDER BY 1;
 SELECT b::int / 2 AS b FROM t GROUP BY ROLLUP (b / 2) HAVING b::int / 2 >= 2 ORDER BY 1;
 SELECT sum(b) AS b FROM t GROUP BY b / 2 HAVING (b::int / 2)::text = '2' ORDER BY 1;
+
+CREATE TABLE days AS SELECT day FROM (VALUES (date '2024-12-30'), ('2025-01-15')) v(day);
+-- bug 7439
+SELECT extract(year FROM day)::int, day, extract(isoyear FROM day)::int FROM days GROUP BY ROLLUP (1, 2);
+-- bug 7439
+SELECT count(other) FROM (SELECT extract(year FROM day), day, extract(year FROM day - interval '1 month') other FROM days GROUP BY ROLLUP (1, 2)) r;

@@ -55,3 +55,23 @@ SELECT least(amount, '1e50'::numeric) FROM wallets;
 -- refused 22P02
 SELECT least(amount, 'Infinity') FROM wallets;
 SELECT '3e38'::float4::numeric = 3e38;
+
+-- The top band may be open.
+CREATE TABLE orders (cents bigint, amount numeric);
+INSERT INTO orders VALUES (5, 5), (500, 500), (100, 99.99999999999999999), (NULL, NULL);
+CREATE TABLE tiers (low numeric(12, 2), high numeric(12, 2));
+INSERT INTO tiers VALUES (0, 100), (100, NULL);
+CREATE VIEW bands AS SELECT low, coalesce(high, 'Infinity'::numeric) high FROM tiers;
+SELECT cents, low FROM orders JOIN (VALUES (0, 100), (100, 'Infinity'::numeric)) b(low, high) ON cents >= low AND cents < high;
+WITH b AS (SELECT low, coalesce(high, 'Infinity'::numeric) high FROM tiers) SELECT cents, low FROM orders JOIN b ON amount >= low AND amount < high;
+SELECT cents, low FROM orders LEFT JOIN bands ON amount >= low AND amount < high;
+SELECT cents, low FROM orders, bands WHERE cents BETWEEN low AND high;
+SELECT cents, (SELECT min(low) FROM bands WHERE amount < high) FROM orders;
+SELECT low, 1000 < high, high > low FROM (SELECT * FROM bands ORDER BY low LIMIT 5) t;
+SELECT low FROM (SELECT * FROM bands UNION ALL SELECT * FROM tiers) t WHERE high > 100 ORDER BY low;
+-- bug 7437
+SELECT low, high > 1000 FROM bands;
+-- bug 7437
+SELECT min(high) FROM bands;
+-- bug 7437
+SELECT cents, low FROM orders JOIN (VALUES (0, 100), (100, 'Infinity'::numeric)) b(low, high) ON amount >= low AND amount < high;

@@ -237,10 +237,19 @@ class Estimator {
     value->SetAlias(alias);
   }
 
+  // Notes the columns that have none, and those whose companion is made from such a column.
+  Bound CompanionOf(duckdb::ColumnBinding column) {
+    const size_t earlier = reads_of_lost_;
+    Bound companion = companions_.Of(column);
+    if (!companion || reads_of_lost_ > earlier) lost_.insert(column);
+    if (lost_.contains(column)) ++reads_of_lost_;
+    return companion;
+  }
+
   Bound EstimateOf(const Expression& number) {
     if (!finder_.Of(number)) return IsRandom(number) ? BindConstant(duckdb::Value::DOUBLE(kUnknown)) : AsFloat(number);
     if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number)) {
-      Bound companion = companions_.Of(column->binding);
+      Bound companion = CompanionOf(column->binding);
       if (!companion) return AsFloat(number);
       // An outer join or a grouping set can leave a companion beside NULL.
       Override(companion, BindTest(ExpressionType::OPERATOR_IS_NULL, number.Copy()),
@@ -303,6 +312,39 @@ class Estimator {
     return value && (value->IsNull() || std::abs(value->GetValue<double>()) >= kSmall);
   }
 
+  // A table or an outer query may hold a power that was rounded, and gives no estimate of it.
+  bool LacksEstimate(const Expression& number) { return !finder_.Of(number) || ReadsLostEstimate(number); }
+
+  bool ReadsLostEstimate(const Expression& number) {
+    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number))
+      return finder_.Of(number) && (!CompanionOf(column->binding) || lost_.contains(column->binding));
+    return AnyOperand(number, [&](const Expression& operand) { return ReadsLostEstimate(operand); });
+  }
+
+  // A power must equal its own rounded copy. So estimates decide only if each side is a constant or is faint.
+  // Null if they never do.
+  Bound TestOfSides(const duckdb::BoundComparisonExpression& comparison) {
+    Bound test;
+    for (const Bound* side : {&comparison.left, &comparison.right}) {
+      if ((*side)->IsFoldable() && !finder_.Of(**side)) continue;
+      if (LacksEstimate(**side)) return nullptr;
+      test = Connect(ExpressionType::CONJUNCTION_AND, std::move(test), TestOfFaintness(**side));
+    }
+    return test;
+  }
+
+  // If both sides take the same step, and only one could be mended, equal numbers would come apart.
+  bool MustStayAsWritten(const duckdb::BoundComparisonExpression& comparison) {
+    const Expression& left = *comparison.left;
+    const Expression& right = *comparison.right;
+    if (StepOf(left) == nullptr || StepOf(left) != StepOf(right)) return false;
+    const bool shares_operand = AnyOperand(left, [&](const Expression& one) {
+      return AnyOperand(right, [&](const Expression& other) { return one.Equals(other); });
+    });
+    return ReadsLostEstimate(left) != ReadsLostEstimate(right) ||
+           (shares_operand && LacksEstimate(left) != LacksEstimate(right));
+  }
+
   // Returns whether it has changed.
   bool Mend(Bound& value) {
     if (value->GetAlias() == kMended) return false;
@@ -325,9 +367,14 @@ class Estimator {
       instead = BindCast(connection_, EstimateOf(number), value->return_type);
     } else if (reads_fading && comparison && !IsLargeConstant(comparison->left) &&
                !IsLargeConstant(comparison->right)) {
-      Bound difference = Call(kSmallDifference, EstimateOf(*comparison->left), EstimateOf(*comparison->right));
-      test = BindTest(ExpressionType::OPERATOR_IS_NOT_NULL, difference->Copy());
-      instead = Compare(value->GetExpressionType(), std::move(difference), 0);
+      if (MustStayAsWritten(*comparison)) return false;
+      test = TestOfSides(*comparison);
+      if (test) {
+        Bound difference = Call(kSmallDifference, EstimateOf(*comparison->left), EstimateOf(*comparison->right));
+        test = Connect(ExpressionType::CONJUNCTION_AND, std::move(test),
+                       BindTest(ExpressionType::OPERATOR_IS_NOT_NULL, difference->Copy()));
+        instead = Compare(value->GetExpressionType(), std::move(difference), 0);
+      }
     }
     bool has_changed = test != nullptr;
     duckdb::ExpressionIterator::EnumerateChildren(*value, [&](Bound& operand) { has_changed |= Mend(operand); });
@@ -343,6 +390,27 @@ class Estimator {
 
   bool RefuseFaint(Arguments& keys) {
     return std::ranges::count_if(keys, [&](Bound& key) { return RefuseFaint(key); }) > 0;
+  }
+
+  // A further key tells apart the small numbers that are rounded alike. Returns the places of the keys that gained one.
+  std::vector<size_t> SplitByEstimates(Arguments& keys) {
+    std::vector<size_t> split;
+    for (size_t i = 0, count = keys.size(); i < count; ++i) {
+      if (LacksEstimate(*keys[i])) continue;
+      keys.push_back(Call(kSmallPart, EstimateOf(*keys[i]), AsFloat(*keys[i])));
+      split.push_back(i);
+    }
+    return split;
+  }
+
+  void SplitGroups(duckdb::LogicalAggregate& grouping) {
+    size_t added = grouping.groups.size();
+    for (const size_t key : SplitByEstimates(grouping.groups)) {
+      for (duckdb::GroupingSet& set : grouping.grouping_sets) {
+        if (set.contains(key)) set.insert(added);
+      }
+      ++added;
+    }
   }
 
   // The small numbers tie in the first key, and a second one orders them.
@@ -370,26 +438,24 @@ class Estimator {
     const auto is_offset = [](auto bound) { return bound == EXPR_PRECEDING_RANGE || bound == EXPR_FOLLOWING_RANGE; };
     const bool has_one_key = is_offset(window->start) || is_offset(window->end);
     const bool has_changed = has_one_key ? RefuseFaint(window->orders[0].expression) : OrderByEstimates(window->orders);
-    return RefuseFaint(window->partitions) || has_changed;
+    return !SplitByEstimates(window->partitions).empty() || has_changed;
   }
 
   void MendKeys(LogicalOperator& op) {
     if (auto* sort = dynamic_cast<duckdb::LogicalOrder*>(&op)) OrderByEstimates(sort->orders);
-    if (auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op)) RefuseFaint(grouping->groups);
+    if (auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op)) SplitGroups(*grouping);
     if (auto* distinct = dynamic_cast<duckdb::LogicalDistinct*>(&op)) {
-      RefuseFaint(distinct->distinct_targets);
+      if (!SplitByEstimates(distinct->distinct_targets).empty())
+        distinct->distinct_type = duckdb::DistinctType::DISTINCT_ON;
       if (distinct->order_by) OrderByEstimates(distinct->order_by->orders);
-    }
-    if (op.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return;
-    for (duckdb::JoinCondition& condition : op.Cast<duckdb::LogicalComparisonJoin>().conditions) {
-      RefuseFaint(condition.left);
-      RefuseFaint(condition.right);
     }
   }
 
   duckdb::ClientContext& connection_;
   const FadeFinder& finder_;
   Companions companions_;
+  duckdb::column_binding_set_t lost_;
+  size_t reads_of_lost_ = 0;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@
 // order.
 //
 // So the plan computes a float estimate beside each number that follows from a power, and those use the estimate
-// wherever the number is faint. A faint key of a group or a join gets 22003.
+// wherever the number is faint. A join, and a comparison with a number that has no estimate, use the decimals.
 namespace varve::sql::dialect {
 
 void EstimateFaintNumbers(duckdb::Binder& binder, duckdb::unique_ptr<duckdb::LogicalOperator>& plan);

@@ -83,6 +83,43 @@ bool MayBeUnheld(const Bound& number) {
          std::ranges::any_of(AlternativesOf(*number), [](const Bound* one) { return MayBeUnheld(*one); });
 }
 
+// A column's fact is 1 if it is a choice that may give an unheld number, or a copy of one.
+class ChoiceFinder : public ColumnFacts<int> {
+ public:
+  int Of(const Expression& number) const override {
+    const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number);
+    return column ? OfColumn(column->binding).value_or(0) : MayBeUnheld(number.Copy());
+  }
+
+ private:
+  int OfStored(const LogicalType&) const override { return 0; }
+  int OfEither(int one, int other) const override { return one | other; }
+};
+
+// Gives the operands of comparisons, without the casts that the binder has added.
+std::vector<Bound*> ComparedNumbers(Companions::Operator& plan) {
+  std::vector<Bound*> all;
+  const auto add = [&](Bound& operand) {
+    auto* cast = dynamic_cast<BoundCastExpression*>(operand.get());
+    all.push_back(cast && !IsWrittenCast(*cast) ? &cast->child : &operand);
+  };
+  ForEachOperator(plan, [&](Companions::Operator& op) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(*op, [&](Bound* root) {
+      duckdb::ExpressionIterator::EnumerateExpression(*root, [&](Expression& part) {
+        const ExpressionClass kind = part.GetExpressionClass();
+        if (kind == ExpressionClass::BOUND_COMPARISON || kind == ExpressionClass::BOUND_BETWEEN)
+          duckdb::ExpressionIterator::EnumerateChildren(part, add);
+      });
+    });
+    if (op->type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return;
+    for (duckdb::JoinCondition& condition : op->Cast<duckdb::LogicalComparisonJoin>().conditions) {
+      add(condition.left);
+      add(condition.right);
+    }
+  });
+  return all;
+}
+
 class Rewriter {
  public:
   Rewriter(duckdb::Binder& binder, Companions::Operator& plan)
@@ -96,7 +133,49 @@ class Rewriter {
     if (op->type == duckdb::LogicalOperatorType::LOGICAL_ORDER_BY) MakeSortable(op);
   }
 
+  // A comparison reads such a column through a companion, so the column is computed only if something else reads it.
+  // Returns whether a comparison has thus gained a choice, which must still be visited.
+  bool BringChoicesToComparisons() const {
+    ChoiceFinder finder;
+    finder.Visit(*plan_);
+    bool has_changed = false;
+    for (Bound* number : ComparedNumbers(plan_)) {
+      if ((*number)->GetExpressionClass() != ExpressionClass::BOUND_COLUMN_REF || !finder.Of(**number)) continue;
+      const Bound pair = PairBeside(**number, finder);
+      const Bound as_float = BindCall(connection_, "struct_extract", pair->Copy(), BindConstant(1));
+      Bound exact = BindCall(connection_, "struct_extract", pair->Copy(), BindConstant(2));
+      *number = Rejoined(*as_float, std::move(exact));
+      has_changed = true;
+    }
+    return has_changed;
+  }
+
  private:
+  Bound PairOf(const Expression& number) const {
+    return BindCall(connection_, "row", AsFloat(number), AsDecimal(number));
+  }
+
+  Bound PairBeside(const Expression& column, const ChoiceFinder& finder) const {
+    std::optional<Companions> pairs;
+    const auto describe = [&](const Expression& number) {
+      const auto* copy = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number);
+      Bound pair = copy && finder.Of(number) ? pairs->Of(copy->binding) : nullptr;
+      return pair ? std::move(pair) : PairOf(number);
+    };
+    pairs.emplace(binder_, plan_, describe, PairOf(column)->return_type);
+    Bound pair = describe(column);
+    pairs->Finish();
+    plan_->ResolveOperatorTypes();
+    return pair;
+  }
+
+  // Gives the decimal, or the unheld number where the float is another.
+  Bound Rejoined(const Expression& as_float, Bound exact) const {
+    Bound is_unheld = IsOtherThan(as_float.Copy(), *exact);
+    Bound unheld = BindCast(connection_, BindCall(connection_, kUnheldDecimal, as_float.Copy()), exact->return_type);
+    return Unless(std::move(is_unheld), std::move(unheld), std::move(exact));
+  }
+
   // A key that is not also selected is then never computed as a decimal.
   void MakeSortable(Companions::Operator& op) const {
     auto& sort = op->Cast<duckdb::LogicalOrder>();
@@ -184,10 +263,7 @@ class Rewriter {
       Bound is_unheld = IsOtherThan(floats.back()->Copy(), *decimal);
       operand = Unless(std::move(is_unheld), null->Copy(), std::move(decimal));
     }
-    const Bound as_float = BindCall(connection_, call.function.name, std::move(floats));
-    Bound is_unheld = IsOtherThan(as_float->Copy(), *exact);
-    Bound unheld = BindCast(connection_, BindCall(connection_, kUnheldDecimal, as_float->Copy()), call.return_type);
-    return Unless(std::move(is_unheld), std::move(unheld), std::move(exact));
+    return Rejoined(*BindCall(connection_, call.function.name, std::move(floats)), std::move(exact));
   }
 
   // Floats order an unheld number among exact ones, and decimals order what floats cannot tell apart.
@@ -247,9 +323,6 @@ class MixFinder : public ColumnFacts<Origins> {
                         (op.type == LOGICAL_PROJECTION && op.children[0]->type == LOGICAL_EXPRESSION_GET));
     for (const auto& child : op.children) Check(*child, has_own_type || op.type == LOGICAL_INSERT);
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](Bound* root) { Check(**root); });
-    if (const auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&op)) {
-      for (const auto& condition : join->conditions) CheckComparison(*condition.left, *condition.right);
-    }
     if (has_own_type) return;
     for (const duckdb::ColumnBinding column : op.GetColumnBindings()) RefuseLong(OfColumn(column).value_or(Origins()));
   }
@@ -306,16 +379,12 @@ class MixFinder : public ColumnFacts<Origins> {
   static void RefuseLong(Origins origins) {
     if (origins.is_mixed() && origins.long_exact) Refuse();
   }
-  void CheckComparison(const Expression& left, const Expression& right) const {
-    if (!IsUnheld(left) && !IsUnheld(right)) RefuseLong(Of(left) | Of(right));
-  }
 
   // A short number may pass through a float and be compared as one, but nothing may be computed from it there.
   void Check(const Expression& value) const {
     duckdb::ExpressionIterator::EnumerateChildren(value, [&](const Expression& operand) { Check(operand); });
-    if (const auto* test = dynamic_cast<const duckdb::BoundComparisonExpression*>(&value))
-      return CheckComparison(*test->left, *test->right);
-    if (value.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) return;
+    const ExpressionClass kind = value.GetExpressionClass();
+    if (kind == ExpressionClass::BOUND_COMPARISON || kind == ExpressionClass::BOUND_COLUMN_REF) return;
     RefuseLong(HasFloats(value.return_type) ? Of(value) : OfOperands(value));
     const bool computes = value.return_type.IsFloating() && !NameOf(value).empty() && !value.IsFoldable() &&
                           !Calls(value, {"least", "greatest", "min", "max", "first", "any_value", "abs", "error"});
@@ -355,8 +424,13 @@ void ResolveUnheldNumerics(duckdb::Binder& binder, Companions::Operator& plan) {
   MixFinder finder;
   finder.Visit(*plan);
   finder.Check(*plan);
-  ForEachOperator(plan, [&, rewriter = Rewriter(binder, plan)](Companions::Operator& op) { rewriter.Visit(op); });
-  plan->ResolveOperatorTypes();
+  const Rewriter rewriter(binder, plan);
+  const auto rewrite = [&] {
+    ForEachOperator(plan, [&](Companions::Operator& op) { rewriter.Visit(op); });
+    plan->ResolveOperatorTypes();
+  };
+  rewrite();
+  if (rewriter.BringChoicesToComparisons()) rewrite();
 }
 
 void AddUnheldNumerics(Rules& rules) {
