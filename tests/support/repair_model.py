@@ -242,6 +242,7 @@ class RepairHistory:
         self.run("ALTER TABLE rebuilt RENAME TO sales")
         self.lapsed |= self.table.record
         self.table.record = set()
+        self.load_of.update(dict.fromkeys(self.table.rows, -len(self.statements)))  # They are one new load.
 
     def conflicts(self, base, clone):
         table, found = self.table, set()
