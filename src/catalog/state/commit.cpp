@@ -253,13 +253,6 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
   while (write.most_history_bytes() > 0 && state.history.bytes() > write.most_history_bytes()) state.history.Pop(1);
 }
 
-// That changes who may read what in the schema, as a GRANT does, so a revocation on all its tables must not pass it.
-bool BringsGrantsIntoSchema(const TableChange& change) {
-  const std::string& schema = change.definition.name.schema;
-  if (IsTemporary(schema)) return false;
-  return change.base ? Lowercase(change.base->definition().name.schema) != Lowercase(schema) : !change.grants.empty();
-}
-
 // For all of a commit's tables at once, since it goes through every grant of every user.
 void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId, const TableChange*>& created) {
   // A dropped table's grants cover its past, so they last until it is forgotten or has an heir.
@@ -320,8 +313,6 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   if (write.rules() > 3 && write.rules() < 7) NoteSpareNames(state.tables, draft.tables);
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
-  if (write.rules() > 7 && std::ranges::any_of(draft.tables, BringsGrantsIntoSchema))
-    (draft.users ? *draft.users : draft.users.emplace(*state.users)).set_rights_changed(version);
   ApplyFamilyChanges(state, draft.families);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "catalog/access/access_draft.h"
 #include "catalog/access/policies.h"
 #include "catalog/limits.h"
@@ -180,7 +181,8 @@ class Drafter {
   void Grant(const pb::GrantChange& change, const pb::TableRef& table) {
     const pb::Grant& object = change.grant();
     if (object.scope() == pb::Grant::TABLE || object.scope() == pb::Grant::COLUMN) {
-      if (change.revoke() && table.name().empty()) return RevokeOnDropped(change);
+      if (change.revoke() && table.name().empty())
+        return rules_ > 7 && object.table_id() == 0 ? RevokeOnAllTables(change) : RevokeOnDropped(change);
       TableChange& granted = tables_.Existing(table);
       access_.rights().Require(pb::ADMIN, granted.definition);
       if (rules_ > 0 && object.scope() == pb::Grant::COLUMN) conflicts_.RequireSameColumns(granted);
@@ -194,6 +196,47 @@ class Drafter {
       throw Error(sqlstate::kUndefinedObject, "warehouse \"{}\" does not exist", object.name());
     }
     access_.Grant(change, object);
+    if (rules_ > 7 && change.revoke() && object.scope() == pb::Grant::LOCATION) RevokeBelowFolder(change);
+  }
+
+  // It returns a copy, since a revocation changes the user's record.
+  std::vector<pb::Grant> GrantsOf(const std::string& user) const {
+    return {std::from_range, access_.current().Require(user).grants()};
+  }
+
+  void RevokeBelowFolder(const pb::GrantChange& change) {
+    for (const pb::Grant& held : GrantsOf(change.user())) {
+      if (held.scope() == pb::Grant::LOCATION && held.name().starts_with(change.grant().name()))
+        access_.Grant(change, held);
+    }
+  }
+
+  // The grant's name is that of a schema. The tables are found only now, so that the revocation neither misses nor
+  // conflicts with what has committed since its writer's snapshot. The writer names those that were dropped before.
+  void RevokeOnAllTables(const pb::GrantChange& change) {
+    const auto is_in_schema = [&](const TableName& name) { return Lowercase(name.schema) == change.grant().name(); };
+    std::map<TableId, const TableChange*> drafted;
+    for (TableChange& table : tables_.changes()) {
+      if (table.definition.id != 0) {
+        drafted[table.definition.id] = &table;
+      } else if (!table.dropped && table.definition.kind != pb::SCHEMA && is_in_schema(table.definition.name)) {
+        access_.Grant(change, table);
+      }
+    }
+    for (const pb::Grant& held : GrantsOf(change.user())) {
+      const TableId id = held.table_id();
+      if (id == 0 || (held.scope() == pb::Grant::COLUMN && change.grant().level() != pb::READ)) continue;
+      const std::optional<Fate> fate = base_.FateOf(id);
+      if (!fate || fate->dropped <= writer_saw_) continue;
+      const TableChange* own = drafted.contains(id) ? drafted.at(id) : nullptr;
+      const TableDefinition table{.id = id, .name = own ? own->definition.name : fate->name};
+      if (!is_in_schema(table.name)) continue;
+      // Replicas may differ in the dropped tables that they still know, so those must refuse nothing.
+      const bool is_dropped = fate->dropped != kNever || (own && own->dropped);
+      if (is_dropped && access_.rights().OnTableIn(table.name.schema, id) < pb::ADMIN) continue;
+      access_.rights().Require(pb::ADMIN, table);
+      access_.Grant(change, held);
+    }
   }
 
   void RevokeOnDropped(const pb::GrantChange& change) {

@@ -64,23 +64,37 @@ std::vector<TableId> KeepNewestThatCount(Families::Record& family, std::vector<T
     while (HeirOf(tables, id) != 0) id = HeirOf(tables, id);
     return id;
   };
+  // A member binds the versions before its drop, so a later one with equal policies asks all that an earlier one does.
+  const auto next_equal = [&](TableId id) {
+    const auto& earlier = tables.at(id).remains();
+    const auto equal = std::ranges::find_last_if(staying, [&](TableId later) {
+      const auto& remains = tables.at(later).remains();
+      return !last_holders.contains(id) && tables.at(later).dropped() >= tables.at(id).dropped() && remains &&
+             earlier && HaveEqualPolicies(*remains, *earlier, last_heir);
+    });
+    return equal.empty() ? TableId{0} : equal.front();
+  };
+  std::vector<TableId> repeats;
   for (const TableId id : expired) {
     const TableHistory& table = tables.at(id);
-    // A member binds the versions before its drop, so a later one with equal policies asks all that this one does.
-    const auto equal = std::ranges::find_if(staying, [&](TableId later) {
-      const auto& remains = tables.at(later).remains();
-      return !last_holders.contains(id) && remains && table.remains() &&
-             HaveEqualPolicies(*remains, *table.remains(), last_heir);
-    });
-    if (equal != staying.end()) {
-      family.stand_ins.insert(*equal);
-    } else if (table.dropped() > oldest_kept && staying.size() < kMaxExpiredMembers) {
+    const bool counts = table.dropped() > oldest_kept;
+    if (counts && next_equal(id) != 0) {
+      repeats.push_back(id);
+    } else if (counts && staying.size() < kMaxExpiredMembers) {
       staying.push_back(id);
     } else if (MayBeProtected(table)) {
       family.marks.Add({.closed_before = table.dropped()});
     } else {
       const std::string schema = table.dropped_as() ? KeyOf(*table.dropped_as()).first : last_holders.at(id);
       family.marks.Add({.forgotten_holders = {{schema, table.dropped()}}});
+    }
+  }
+  // A stand-in binds even its own ADMIN, so there is none while the family has room for the repeat itself.
+  for (const TableId id : repeats) {
+    if (staying.size() < kMaxExpiredMembers) {
+      staying.push_back(id);
+    } else {
+      family.stand_ins.insert(next_equal(id));
     }
   }
   return staying;

@@ -165,27 +165,41 @@ std::string FolderNamed(const std::string& text) {
   return url.ends_with('/') ? url : url + "/";
 }
 
-// A revocation also takes the user's grants on the folders below the one that it names.
+// The catalog also takes the user's grants on the folders below the one that a revocation names.
 void StageOnLocations(Transaction& transaction, const sql::ChangeGrants& statement) {
-  const auto users = transaction.snapshot()->users();
   std::vector<Operation> operations;
   for (const auto& [object, user] : std::views::cartesian_product(statement.objects, statement.users)) {
-    const std::string named = FolderNamed(object.name);
-    std::set<std::string> folders = {named};
-    for (const Grant& held : users->Require(user).grants()) {
-      if (statement.revoke && held.scope() == Grant::LOCATION && held.name().starts_with(named))
-        folders.insert(held.name());
-    }
-    for (const std::string& folder : folders) {
-      Operation& operation = operations.emplace_back();
-      operation.set_label(statement.revoke ? "REVOKE" : "GRANT");
-      catalog::pb::GrantChange& change = *operation.mutable_change_grant();
-      change.set_user(user);
-      change.set_revoke(statement.revoke);
-      change.mutable_grant()->set_scope(Grant::LOCATION);
-      change.mutable_grant()->set_name(folder);
-      change.mutable_grant()->set_actions(statement.actions);
-    }
+    Operation& operation = operations.emplace_back();
+    operation.set_label(statement.revoke ? "REVOKE" : "GRANT");
+    catalog::pb::GrantChange& change = *operation.mutable_change_grant();
+    change.set_user(user);
+    change.set_revoke(statement.revoke);
+    change.mutable_grant()->set_scope(Grant::LOCATION);
+    change.mutable_grant()->set_name(FolderNamed(object.name));
+    change.mutable_grant()->set_actions(statement.actions);
+  }
+  transaction.Stage(std::move(operations));
+}
+
+// The operations name the schemas and not their tables, which the catalog finds when it applies the commit.
+void RevokeOnAllTables(Transaction& transaction, const sql::ChangeGrants& statement) {
+  std::vector<Operation> operations;
+  const catalog::Rights rights = transaction.rights();
+  for (const catalog::TableName& name : ObjectsOf(transaction, statement)) {
+    const auto live = transaction.Find(name);
+    if (live && live->definition().id != 0) rights.Require(catalog::pb::ADMIN, live->definition());
+    RevokeOnDropped(transaction, statement, NameTest(), live.get(), operations);
+  }
+  RevokeOnDropped(transaction, statement, std::bind_front(IsInSchemasOf, std::cref(statement)), nullptr, operations);
+  for (const auto& [schema, user] : std::views::cartesian_product(statement.objects, statement.users)) {
+    Operation& operation = operations.emplace_back();
+    operation.set_label("REVOKE");
+    catalog::pb::GrantChange& change = *operation.mutable_change_grant();
+    change.set_user(user);
+    change.set_revoke(true);
+    change.mutable_grant()->set_name(Lowercase(schema.name));
+    change.mutable_grant()->set_level(statement.level);
+    change.mutable_grant()->set_actions(statement.actions);
   }
   transaction.Stage(std::move(operations));
 }
@@ -318,11 +332,13 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statemen
 }
 
 void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statement) {
-  // Such a revocation is expanded at the snapshot, and would miss a grant that commits after that.
-  if (statement.revoke && (statement.all_tables || statement.scope == Grant::LOCATION) && !ChangesNothing(statement))
-    transaction.NoteRightsRead();
   if (statement.scope == Grant::LOCATION) return StageOnLocations(transaction, statement);
   if (statement.ends_usage) return EndUsage(transaction, statement);
+  if (statement.revoke && statement.all_tables && !ChangesNothing(statement)) {
+    if (statement.columns.empty()) return RevokeOnAllTables(transaction, statement);
+    // Columns are found by name at the snapshot, so this would miss a grant that commits after that.
+    transaction.NoteRightsRead();
+  }
   std::vector<Operation> operations;
   for (const catalog::TableName& object : ObjectsOf(transaction, statement)) {
     Operation operation;

@@ -5,6 +5,7 @@
 #include <expected>
 
 #include "base/metrics.h"
+#include "base/text.h"
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
 #include "embedded/order_key.h"
@@ -155,8 +156,20 @@ class Chooser {
   }
 
   const DerivedPart* ServingState(const DerivedSet& set) const {
-    return sql::ServingState(set, *table_,
-                             [&](const auto& named) { return FindLookedUp(named.schema(), named.name()); });
+    return sql::ServingState(set, *table_, [&](const auto& named) {
+      auto table = FindLookedUp(named.schema(), named.name());
+      return table && IsOpenFor(set, {named.schema(), named.name()}, table->definition()) ? table : nullptr;
+    });
+  }
+
+  // DerivedRights goes by today's names, but a state of an earlier version has looked up the columns of that version.
+  bool IsOpenFor(const DerivedSet& set, const catalog::TableName& name, const catalog::TableDefinition& seen) const {
+    if (derived_.rights().are_all()) return true;
+    const auto name_of = [](const catalog::pb::Column& column) { return Lowercase(column.name()); };
+    const auto is_open = [&](const LookedUpColumn& column) {
+      return column.table != catalog::KeyOf(name) || std::ranges::contains(seen.columns, column.name, name_of);
+    };
+    return !seen.options.has_row_rule() && std::ranges::all_of(ColumnsLookedUpBy(set.definition->stored), is_open);
   }
 
   std::vector<Offer> Offers() {

@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.sessions import answer
+from tests.support.sessions import answer, sqlstate
 from tests.support.summaries import checked, explain
 
 CLUSTER_OPTIONS = {"workers": 1}
@@ -259,3 +259,20 @@ def test_twins_that_differ_only_in_hidden_salaries_look_the_same_to_her(cluster,
     for twin in twins:
         twin.admin.close()
         twin.user.close()
+
+
+# Bug 7423.
+def test_an_earlier_state_does_not_serve_her_if_its_looked_up_column_is_closed(cluster):
+    cluster.sql("CREATE USER ada PASSWORD 'p'")
+    with cluster.connect() as db, cluster.connect(user="ada", password="p") as ada:
+        db.execute("CREATE TABLE staff AS SELECT i::int AS emp_id, (i % 17)::int AS salary FROM range(100) t(i)")
+        db.execute("CREATE TABLE shifts AS SELECT (i % 100)::int AS emp_id, i % 7 AS hours FROM range(100000) t(i)")
+        db.execute("CREATE SUMMARY pay AS SELECT salary, sum(hours) FROM shifts JOIN staff USING (emp_id) GROUP BY 1")
+        db.execute("OPTIMIZE shifts")
+        [(then,)] = answer(db, "SHOW varve.version")
+        db.execute("ALTER TABLE staff DROP salary")
+        db.execute("ALTER TABLE staff ADD salary int")
+        db.execute("GRANT SELECT ON shifts, staff TO ada")
+        ada.execute(f"SET as_of = '{then}'")
+        assert sqlstate(ada, "SELECT salary FROM staff")
+        assert "Served by pay" not in explain(ada, "SELECT sum(hours) FROM shifts")

@@ -168,3 +168,23 @@ def test_every_user_reads_the_same_at_every_tag_after_random_histories(first, re
         with cluster.connect() as db:
             change_each(db, 7, random.Random(7032))
     assert reads(second) == reads(first)
+
+
+# Bug 7422.
+def test_the_expiry_of_her_own_rebuilds_leaves_a_tag_open(first, restored):
+    def read(cluster):
+        with cluster.connect(user="ada", password="p") as ada:
+            return ada.execute("FROM t AT (TAG => 'q4')").fetchall()
+
+    swap = "CREATE TABLE t_tmp AS FROM t; ALTER TABLE t RENAME TO t_backup; ALTER TABLE t_tmp RENAME TO t"
+    guard = "ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t USING (a = 1)"
+    first.sql("GRANT CREATE ON SCHEMA public TO ada; CREATE TABLE t AS SELECT 1 AS a; GRANT SELECT ON t TO ada")
+    first.sql("CREATE TAG q4")
+    first.sql("ALTER TABLE t RENAME TO t_2026")
+    with first.connect(user="ada", password="p") as ada:
+        ada.execute(f"CREATE TABLE t AS SELECT 1 AS a; {guard}")
+        for _ in range(2):
+            ada.execute(f"BEGIN; {swap}; {guard}; COMMIT")
+            ada.execute("DROP TABLE t_backup")
+    assert read(first) == [(1,)]
+    assert read(restored()) == [(1,)]

@@ -147,7 +147,7 @@ TEST_F(FamiliesTest, APolicyThatIsForgottenClosesTheVersionsBeforeItsDrop) {
 }
 
 // Bug 7036.
-TEST_F(FamiliesTest, ExpiredTablesWithEqualPoliciesAreRememberedOnce) {
+TEST_F(FamiliesTest, ExpiredTablesWithEqualPoliciesCloseNothing) {
   const Version first = CreateLasting(true);
   for (TableId id = 1; id < 50; ++id) {
     Rebuild(id, true, /*has_own_policy=*/false);
@@ -156,8 +156,8 @@ TEST_F(FamiliesTest, ExpiredTablesWithEqualPoliciesAreRememberedOnce) {
   db.Age(2h);
   db.RestartFromCheckpoint();
   EXPECT_TRUE(IsOpen(first));
-  EXPECT_EQ(tables().size(), 3);
-  EXPECT_EQ(tables().FamilyOf(1, db.replica.version()).stand_ins, std::set<TableId>{49});
+  EXPECT_EQ(tables().size(), 2 + kMaxExpiredMembers);
+  EXPECT_EQ(tables().FamilyOf(1, db.replica.version()).stand_ins, std::set<TableId>{50 - kMaxExpiredMembers});
 }
 
 // Bug 3963.
