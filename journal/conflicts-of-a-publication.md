@@ -42,7 +42,7 @@ What is left:
   ([7241](bugs/7241-publish-refuses-a-carried-row.md)). The message says so.
 - A row that an update provably left as it was counts as unchanged, even if it was masked. So do the rows of a load that have only
   exchanged all their values, since that leaves the same rows as no update. This entry first said that no statement can tell the two apart.
-  That is false beside a dropped column, which the other side still has ([7450](bugs/7450-a-dropped-column-hides-an-exchange.md)).
+  That is false beside a dropped column, which the other side still has ([7450](bugs/7450-a-dropped-column-hides-an-exchange.md)), so they count there.
 
 ## Cost
 

@@ -27,11 +27,19 @@ class Side:
     loaded: set = field(default_factory=set)
     updates: list = field(default_factory=list)  # Each has its rows before and after, and whether it masked them.
     brought: list = field(default_factory=list)  # Another clone's publication has added these rows.
+    has_published_updates: bool = False  # A publication does not say which columns they assigned.
     is_altered: bool = False
+    base_columns: set = field(default_factory=set)
+
+    @property
+    def has_dropped(self):
+        return not self.base_columns <= set(self.columns.values())
 
     def begin(self, name):
         """Gives a copy that has done nothing yet."""
-        return Side(name, *copy.deepcopy((self.columns, self.rows, self.record)))
+        return Side(
+            name, *copy.deepcopy((self.columns, self.rows, self.record)), base_columns=set(self.columns.values())
+        )
 
     def content(self):
         return Counter(tuple(row.get(column) for column in self.columns.values()) for row in self.rows.values())
@@ -104,6 +112,7 @@ class RepairHistory:
         # The publication makes all of the job's changes in one commit, which may rewrite files.
         job.name, job.updates = "sales", [(before, after, False) for before, after, _ in job.updates]
         job.brought = [row for key, row in job.rows.items() if key not in self.base_rows]
+        job.has_published_updates = bool(job.written)
         self.table = job
 
     def permute_a_new_load(self):
@@ -196,11 +205,13 @@ class RepairHistory:
         before = {key: {own: side.rows[key].get(own) for own in side.columns.values()} for key in chosen}
         after = {key: row | {column: change(row[column])} for key, row in before.items()}
         side.updates.append((list(before.values()), list(after.values()), masked))
-        # No statement can tell that the rows of one load have only changed places.
+        # Rows of one load that only change places are unchanged, unless a dropped column has told them apart.
         old, new = (
             Counter((self.load_of[key], *row.values()) for key, row in rows.items()) for rows in (before, after)
         )
         loads = {load for load, *_ in old - new}
+        if side.has_dropped:
+            loads = {self.load_of[key] for key in chosen}
         changed = {key for key in chosen if self.load_of[key] in loads and before[key] != after[key]}
         side.rows.update({key: after[key] for key in changed})
         side.touched |= changed
@@ -269,6 +280,8 @@ class RepairHistory:
             # Those rows have written their values, even if they have gone again.
             dropped = set(base.columns.values()) - set(kept)
             if any(row.get(column) is not None for row in side.brought for column in dropped):
+                return True
+            if dropped and side.has_published_updates:
                 return True
             if len(kept) < len(base.columns) and side.has_shifted(kept, masked_too=True):
                 return True

@@ -129,7 +129,7 @@ class Publication {
     const sql::RowConflicts conflicts(tools_.services.engine, tools_.new_context, steps.front().first,
                                       origin().version());
     RequireNoConflict(conflicts, steps.front().first, of_clone, takes_columns);
-    StagePublishedObjects(transaction_, table_, clone_, origin().version());
+    StagePublishedObjects(transaction_, newest_.state(), table_, clone_, origin().version());
     if (takes_columns) StageColumns();
     StageRows(steps, conflicts, of_clone);
     if (takes_columns) StageNullability(/*not_null=*/true);

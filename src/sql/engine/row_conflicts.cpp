@@ -99,11 +99,15 @@ pb::TableScan RowConflicts::ScanOfSteps(std::span<const Revision> revisions, std
 }
 
 RowConflicts::Side RowConflicts::Read(std::span<const Revision> revisions, std::vector<Column> columns) const {
+  // Without a column of the base, rows that have exchanged their values look unchanged, so any load may be in doubt.
+  const bool sees_all = std::ranges::all_of(base_->definition().columns, [&](const Column& column) {
+    return std::ranges::contains(columns, column.id(), &Column::id);
+  });
   Side side{.scan = ScanOfSteps(revisions, std::move(columns))};
   side.kept = KeptValuesOf(side.scan, revisions);
-  const std::string text =
-      fmt::format("SELECT step, coalesce({}, 0), sum(gone - came)::BIGINT FROM {} WHERE gone > came GROUP BY ALL",
-                  LoadOf(side.scan), CountsOf(side.scan, 0));
+  const std::string text = fmt::format(
+      "SELECT step, coalesce({}, 0), sum(greatest(gone - came, 0))::BIGINT FROM {} WHERE gone > {} GROUP BY ALL",
+      LoadOf(side.scan), CountsOf(side.scan, 0), sees_all ? "came" : "0");
   const auto visible = RowsOf(engine_, {text, {side.scan}}, new_context_());
   std::map<int64_t, uint64_t> visibly_removed;
   for (const auto& row : visible) visibly_removed[row[0].GetValue<int64_t>()] += row[2].GetValue<int64_t>();
@@ -190,16 +194,24 @@ std::optional<std::string> RowConflicts::FindWritten(const catalog::Table& stead
     if (has_any(ScanSinceBase(steady, {column}), in_new_row) || has_any(ScanOfSteps(revisions, {column}), in_old_row))
       return column.name();
   }
-  if (columns.empty()) return std::nullopt;
-  // Rows may have exchanged their values, so that each value is as frequent as before.
-  const pb::TableScan scan = ScanOfSteps(revisions, base_->definition().columns);
-  std::vector<ColumnId> others = IdsOf(scan);
-  std::erase_if(others,
-                [&](ColumnId id) { return std::ranges::contains(columns, catalog::ListedId(id), &Column::id); });
-  const std::string in_equal_rows = fmt::format(
-      "WHERE came <> gone AND {} <= {} GROUP BY step, {} HAVING min(came - gone) < 0 AND max(came - gone) > 0",
-      LoadOf(scan), base_version_, ListOf(scan, others, Texts::kNamed));
-  return has_any(scan, in_equal_rows) ? std::optional(columns.front().name()) : std::nullopt;
+  // A value may have gone from one row and come to another. So a step that may have assigned the column has written it,
+  // if it updated one of several rows that differ there and that its unassigned columns do not tell apart.
+  for (const Column& column : columns) {
+    std::vector<Revision> assigning(std::from_range, revisions);
+    std::erase_if(assigning, [&](const Revision& one) { return std::ranges::contains(one.unassigned, column.id()); });
+    if (assigning.empty()) continue;
+    const Side side = Read(assigning, base_->definition().columns);
+    std::vector<ColumnId> ids = IdsOf(side.scan);
+    std::erase_if(ids, [&](ColumnId id) { return catalog::ListedId(id) != column.id(); });
+    const std::string among_like_rows = fmt::format(
+        "WHERE {load} <= {base} AND (came <> gone OR list_contains([{doubted}]::BIGINT[], step * {loads} + {load})) "
+        "GROUP BY {kept} HAVING bool_or(came > gone) AND bool_or(gone > 0) AND count(DISTINCT row({values})) > 1",
+        fmt::arg("load", LoadOf(side.scan)), fmt::arg("base", base_version_), fmt::arg("loads", kLoadsPerStep),
+        fmt::arg("doubted", fmt::to_string(fmt::join(side.doubted, ", "))), fmt::arg("kept", side.kept),
+        fmt::arg("values", ListOf(side.scan, ids, Texts::kNamed)));
+    if (has_any(side.scan, among_like_rows)) return column.name();
+  }
+  return std::nullopt;
 }
 
 // Published and restored rows keep an earlier _loaded_version, so every load counts that has grown.

@@ -8,7 +8,6 @@ from tests.support.sessions import sqlstate
 CLUSTER_OPTIONS = {"copy_from": "s3://lake"}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 7450")
 def test_an_exchange_beside_a_dropped_column_is_a_conflict(cluster):
     with cluster.connect(options="-c search_path=s7450") as db:
         db.execute("CREATE SCHEMA s7450")
@@ -24,7 +23,6 @@ def test_an_exchange_beside_a_dropped_column_is_a_conflict(cluster):
         assert sqlstate(db, "ALTER TABLE sales PUBLISH fix") == "40001"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 7451")
 def test_a_write_to_a_dropped_column_counts_though_its_value_went_elsewhere(cluster):
     with cluster.connect(options="-c search_path=s7451") as db:
         db.execute("CREATE SCHEMA s7451")
@@ -39,7 +37,6 @@ def test_a_write_to_a_dropped_column_counts_though_its_value_went_elsewhere(clus
         assert sqlstate(db, "ALTER TABLE sales PUBLISH fix") == "40001"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 7452")
 def test_a_write_in_the_load_s_own_transaction_bars_a_lapsed_object(cluster):
     with cluster.connect(options="-c search_path=s7452") as db:
         db.execute("CREATE SCHEMA s7452")
@@ -54,6 +51,43 @@ def test_a_write_in_the_load_s_own_transaction_bars_a_lapsed_object(cluster):
         db.execute("COPY fix FROM 's3://lake/in7452/' (FORMAT csv, ONLY_NEW)")
         db.execute("COMMIT")
         assert sqlstate(db, "ALTER TABLE sales PUBLISH fix") == "55000"
+
+
+def test_so_does_a_write_of_the_clone_whose_own_clone_loads_it(cluster):
+    with cluster.connect(options="-c search_path=nested") as db:
+        db.execute("CREATE SCHEMA nested")
+        put_object(cluster, "lake/nested/a.csv", b"1\n")
+        db.execute("CREATE TABLE sales (id INT)")
+        db.execute("ALTER TABLE sales RENAME TO saved")
+        db.execute("CREATE TABLE sales (id INT)")
+        db.execute("CREATE TABLE fix CLONE sales")
+        db.execute("COPY saved FROM 's3://lake/nested/' (FORMAT csv, ONLY_NEW)")
+        db.execute("INSERT INTO fix FROM saved")
+        db.execute("CREATE TABLE job CLONE fix")
+        db.execute("COPY job FROM 's3://lake/nested/' (FORMAT csv, ONLY_NEW)")
+        db.execute("ALTER TABLE fix PUBLISH job")
+        assert sqlstate(db, "ALTER TABLE sales PUBLISH fix") == "55000"
+
+
+@pytest.mark.parametrize("masks", ["always", "never"])
+@pytest.mark.parametrize(
+    ("assigned", "refusal"), [("seat = 3 - seat, revision = 1", "40001"), ("revision = revision + 5", None)]
+)
+def test_a_swap_in_a_dropped_column_is_a_write_and_an_update_beside_it_is_none(cluster, masks, assigned, refusal):
+    schema = f"swap_{masks}_{refusal}".lower()
+    with cluster.connect(options=f"-c search_path={schema}") as db:
+        db.execute(f"CREATE SCHEMA {schema}")
+        db.execute(f"SET masks = {masks}")
+        db.execute("CREATE TABLE sales (seat INT, revision INT)")
+        db.execute("INSERT INTO sales VALUES (1, 0), (2, 2)")
+        db.execute("CREATE TABLE fix CLONE sales")
+        db.execute("ALTER TABLE sales DROP seat")
+        db.execute(f"UPDATE fix SET {assigned}")
+        if refusal:
+            assert sqlstate(db, "ALTER TABLE sales PUBLISH fix") == refusal
+        else:
+            db.execute("ALTER TABLE sales PUBLISH fix")
+            assert db.execute("FROM sales ORDER BY ALL").fetchall() == [(5,), (7,)]
 
 
 @pytest.mark.xfail(strict=True, reason="bug 7454")
