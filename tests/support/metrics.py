@@ -16,7 +16,8 @@ def get(address: str, path: str) -> tuple[int, str]:
 
 
 def metrics(node: Node) -> dict[str, float]:
-    assert node.metrics is not None
+    if node.metrics is None:
+        raise ConnectionRefusedError(f"{node.name} does not run")
     status, text = get(node.metrics, "/metrics")
     assert status == 200
     samples = [line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")]

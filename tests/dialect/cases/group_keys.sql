@@ -190,7 +190,5 @@ SELECT b::int / 2 AS b FROM t GROUP BY ROLLUP (b / 2) HAVING b::int / 2 >= 2 ORD
 SELECT sum(b) AS b FROM t GROUP BY b / 2 HAVING (b::int / 2)::text = '2' ORDER BY 1;
 
 CREATE TABLE days AS SELECT day FROM (VALUES (date '2024-12-30'), ('2025-01-15')) v(day);
--- bug 7439
 SELECT extract(year FROM day)::int, day, extract(isoyear FROM day)::int FROM days GROUP BY ROLLUP (1, 2);
--- bug 7439
 SELECT count(other) FROM (SELECT extract(year FROM day), day, extract(year FROM day - interval '1 month') other FROM days GROUP BY ROLLUP (1, 2)) r;

@@ -217,4 +217,4 @@ def test_derived_files_cross_no_policy(cluster, seed):
         served = str(cluster.sql(f"SELECT served_by FROM sys.queries WHERE pid = {reader.info.backend_pid}"))
         db.execute(f"DROP SCHEMA {run.schema} CASCADE")
     # That one looks up `days`, where a policy binds her.
-    assert [name for name in DECLARED if name.split()[-1] not in served] == ["SUMMARY weekly"]
+    assert [name for name in DECLARED if name.split()[-1] not in served] == list(DECLARED.keys() & {"SUMMARY weekly"})
