@@ -309,3 +309,19 @@ def test_asyncpg_prepares_an_insert_again_when_its_column_changes_type(service):
         await db.close()
 
     asyncio.run(insert())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7323")
+def test_a_whole_float_of_asyncpg_does_not_divide_as_an_integer(service):
+    """PostgreSQL refuses the statement, so the right value and a refusal would both do."""
+
+    async def divide():
+        db = await asyncpg.connect(service.uri())
+        try:
+            return await db.fetchval("SELECT $1 / $2", 1.0, 4.0)
+        except asyncpg.PostgresError:
+            return None
+        finally:
+            await db.close()
+
+    assert asyncio.run(divide()) in (0.25, None)
