@@ -53,6 +53,7 @@ void HotNotes::Write(const std::string& worker, std::vector<HotFile> files) cons
 
 std::vector<HotFile> HotNotes::Read(const Filter& wanted, const std::vector<std::string>& writers) const {
   std::vector<store::ObjectInfo> listed;
+  listed.reserve(writers.size());
   for (const std::string& writer : writers) listed.push_back({.key = FolderOf(warehouse_) + Digest(writer)});
   if (listed.empty()) listed = store_.List(FolderOf(warehouse_), "", kMostNotes);
   if (listed.empty() && warehouse_ != catalog::kDefaultWarehouse)
